@@ -74,6 +74,10 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   static constexpr uint32_t kQualityUnknown = 128;   ///< An earlier release did not record it.
   static constexpr uint32_t kMixedConditions = 256;  ///< It has several `conditions_versions`.
   static constexpr uint32_t kMissingFiles = 512;     ///< One of its files is absent or damaged.
+  /// The run ended in it without a final count of the trigger hardware.
+  static constexpr uint32_t kCountIsLowerBound = 1024;
+  /// The hardware's trigger counter disagreed with its records or with the fragments.
+  static constexpr uint32_t kCountDisputed = 2048;
 
   int64_t live_time_ns = 0;
   int64_t uncertain_live_time_ns = -1;  ///< The true live time may differ by this much.

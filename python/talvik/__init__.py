@@ -47,6 +47,8 @@ class QualityFlag(enum.IntFlag):
     QUALITY_UNKNOWN = 128
     MIXED_CONDITIONS = 256
     MISSING_FILES = 512
+    COUNT_IS_LOWER_BOUND = 1024
+    COUNT_DISPUTED = 2048
 
 
 class Event:

@@ -52,25 +52,42 @@ RecordPosition get_end_position(const TriggerInterval& interval, bool ends_lumin
 
 /// The part of a luminosity block's totals that is an estimate and not a measurement.
 struct Uncertainty {
+  /// The run ends in this block without a final count of the hardware, so more may have fired.
+  static constexpr uint8_t kCountIsLowerBound = 1;
+  /// The hardware's trigger counter disagreed with its records or with the fragments.
+  static constexpr uint8_t kCountDisputed = 2;
+
   Duration live_time{};      ///< The true live time may be longer or shorter by this much.
   uint64_t event_count = 0;  ///< Events without a time, which may lie in this block or in another.
-  TALVIK_FIELDS(live_time, event_count)
   /// The true vetoes may be more or fewer by this many. The formats that have it store it apart.
   uint64_t vetoed_count = 0;
+  uint8_t flags = 0;
   bool operator==(const Uncertainty&) const = default;
+
+  /// `flags` is encoded as the top byte of `event_count`, which older data has as 0.
+  static constexpr int kFlagsShift = 56;
+  static constexpr uint64_t kMaxEventCount = (uint64_t{1} << kFlagsShift) - 1;
+  void visit_fields(auto&& write) const {
+    write(live_time, std::min(event_count, kMaxEventCount) | uint64_t{flags} << kFlagsShift);
+  }
+  bool visit_fields(auto&& read) {
+    if (!read(live_time, event_count)) return false;
+    flags = event_count >> kFlagsShift;
+    event_count &= kMaxEventCount;
+    return true;
+  }
 
   Uncertainty& operator+=(const Uncertainty& other) {
     return *this = {live_time + other.live_time, event_count + other.event_count,
-                    vetoed_count + other.vetoed_count};
+                    vetoed_count + other.vetoed_count, static_cast<uint8_t>(flags | other.flags)};
   }
 };
 
-/// The state of a trigger counter that is ahead of the records and fragments.
+/// The state of a trigger counter that the records and fragments do not support, or that is lost.
 struct CountDispute {
-  int64_t start_time_ns = 0;      ///< The hardware's, at the first such reading.
-  EventNumber plausible_end = 0;  ///< Of the disputed events that the live time explains, or 0.
-  uint64_t counter_lead = 0;      ///< So many of those were counted without a trigger.
-  TALVIK_FIELDS(start_time_ns, plausible_end, counter_lead)
+  int64_t start_time_ns = 0;         ///< The hardware's, at the last reading that they supported.
+  std::array<uint64_t, 2> unused{};  ///< Earlier releases estimated the true count here.
+  TALVIK_FIELDS(start_time_ns, unused)
   bool operator==(const CountDispute&) const = default;
 };
 

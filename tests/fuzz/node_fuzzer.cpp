@@ -82,7 +82,6 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
   uint64_t get_malformed_frame_count() const override { return 0; }
   void observe_trigger(SourceId, const talvik_trigger&) override {}
   void observe_fragment(SourceId, const talvik_trigger&) override {}
-  void observe_misnumbered_fragment(const talvik_trigger&) override {}
   void check_context(RunNumber, EventNumber, uint16_t, const EventContext&) override {}
   void check_event(RunNumber, EventNumber, std::span<const FragmentHeader* const>) override {}
 

@@ -55,19 +55,6 @@ void add_trigger_types(const Workload& workload, std::vector<std::string>& overr
   overrides.push_back("fragments.group=[" + groups + "]");
 }
 
-// True if every front end lags at `event`, and at least two and a majority by the same count.
-bool has_common_lag(const TriggerHardware& hardware, size_t source_count, RunNumber run,
-                    EventNumber event) {
-  std::map<size_t, size_t> counts_by_lag;
-  size_t agreeing_count = 0;
-  for (size_t source = 0; source < source_count; ++source) {
-    const size_t lag = hardware.count_missed_triggers(source, run, event);
-    if (lag == 0) return false;
-    agreeing_count = std::max(agreeing_count, ++counts_by_lag[lag]);
-  }
-  return agreeing_count >= 2 && 2 * agreeing_count > source_count;
-}
-
 // True if an earlier trigger process acknowledged the record of `event`, and `disk` lacks its time.
 bool is_acknowledged_record_lost(const HardwareRun& hardware_run, const MemoryFileSystem& disk,
                                  RunNumber run, EventNumber event) {
@@ -243,7 +230,7 @@ bool Cluster::is_alarm_justified(std::string_view reading_error) {
       const std::string prefix =
           fmt::format("next_event={} has no trigger record and no fragment", event + 1);
       if (!reading_error.starts_with(prefix) ||
-          !has_common_lag(*hardware_, config_.cluster.readouts, run, event) ||
+          checker_.get_events().get_witnesses(run, event) != 0 ||
           (!hardware_run.unrecorded_events.contains(event) &&
            !is_acknowledged_record_lost(hardware_run, disk, run, event))) {
         continue;

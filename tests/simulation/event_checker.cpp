@@ -259,10 +259,6 @@ void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigg
     event.current_sources |= get_bit(source) & event.holding_sources;
 }
 
-void EventChecker::observe_misnumbered_fragment(const talvik_trigger& trigger) {
-  get_event(trigger.run, trigger.event).has_misnumbered_fragment = true;
-}
-
 void EventChecker::check_event(RunNumber run, EventNumber event,
                                std::span<const FragmentHeader* const> fragments) {
   // Without the record, nothing contradicts fragments that all belong to one other trigger.
@@ -510,8 +506,7 @@ void EventChecker::check_outcome(const BlockOutcome& outcome) {
                      "late outcome: run={} is not open", outcome.run);
   for (uint32_t index = 0; index < outcome.event_count; ++index) {
     const EventNumber event = outcome.first_event + index;
-    simulator_.require(hardware_ == nullptr || get_event(outcome.run, event).trigger_time_ns ||
-                           may_invent_event(event),
+    simulator_.require(hardware_ == nullptr || get_event(outcome.run, event).trigger_time_ns,
                        "unbalanced: run={} event={} has an outcome and never fired", outcome.run,
                        event);
     check_verdict(outcome, index);
@@ -671,36 +666,29 @@ void EventChecker::change_state(const RunStateChange& change) {
   if (hardware_ != nullptr) check_hardware_counters();
 }
 
-// Without the hardware's counter, an event needs its fragments from most sources. With a counter
-// that a fault may have falsified, it needs one fragment. A correct counter allows no omission.
-bool EventChecker::may_omit_event(EventNumber event) {
-  if (!may_lose_hardware_records(get_run())) return false;
-  const EventHistory& history = get_event(get_run(), event);
-  size_t source_count = 0;
-  size_t witness_count = 0;
+SourceSet EventChecker::get_witnesses(RunNumber run, EventNumber event) {
+  SourceSet witnesses = get_event(run, event).holding_sources & ~get_excluded_sources(run, event);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-    if (!workload_.answers_type(source, history.trigger_type.value())) continue;
-    ++source_count;
-    if (contains(history.holding_sources & ~get_excluded_sources(get_run(), event), source) &&
-        !follows_misnumbered_fragment(source, get_run(), event)) {
-      ++witness_count;
-    }
+    if (follows_misnumbered_fragment(source, run, event) ||
+        is_faulty(hardware_, source, run, event))
+      witnesses &= ~get_bit(source);
   }
-  return hardware_->get_run(get_run()).has_lost_power
-             ? 2 * witness_count <= source_count
-             : hardware_->has_corrupted_counters() && witness_count == 0;
+  return witnesses;
 }
 
-// After a power loss, a misnumbered last fragment without another witness looks exactly like one
-// further trigger and a dropped fragment.
-bool EventChecker::may_invent_event(EventNumber event) {
-  const HardwareRun& run = hardware_->get_run(get_run());
-  const EventHistory& last_event = get_event(get_run(), event - 1);
-  const SourceSet witnesses =
-      last_event.holding_sources & ~get_excluded_sources(get_run(), event - 1);
-  // Only source 0 misnumbers fragments, and `holding_sources` has only the intact ones.
-  return run.has_lost_power && event == run.get_next_event() && witnesses == 0 &&
-         last_event.has_misnumbered_fragment && !is_masked(0, event - 1);
+// Only a marked run omits a trigger. With the hardware's counter, one fragment confirms a trigger.
+// Without it, the run must go on for as long as all sources agree.
+bool EventChecker::may_omit_event(EventNumber event) {
+  const RunHistory& run = runs_.back();
+  if (!run.is_count_lower_bound || !may_lose_hardware_records(get_run())) return false;
+  const SourceSet witnesses = get_witnesses(get_run(), event);
+  if (!hardware_->get_run(get_run()).has_lost_power) return witnesses == 0;
+  SourceSet answering_sources = 0;
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    if (workload_.answers_type(source, get_event(get_run(), event).trigger_type.value()))
+      answering_sources |= get_bit(source);
+  }
+  return event > run.luminosity.end_event || witnesses == 0 || witnesses != answering_sources;
 }
 
 void EventChecker::check_hardware_counters() {
@@ -711,6 +699,11 @@ void EventChecker::check_hardware_counters() {
       run.inactive_time - Duration(expected.dead_time_ns) - expected.skipped_time;
   simulator_.require(expected.is_stopped, "unbalanced: run={} stopped before the hardware",
                      get_run());
+  simulator_.require(
+      run.is_count_lower_bound
+          ? may_lose_hardware_records(get_run()) || hardware_->has_corrupted_counters()
+          : run.decided_below == expected.get_next_event(),
+      "unbalanced: run={} has is_count_lower_bound={}", get_run(), run.is_count_lower_bound);
   // A power loss takes the counts since the last reading, and damage those of a chunk.
   const uint64_t vetoed_count = run.vetoed_count + run.paused_vetoed_count;
   uint64_t damaged_vetoed_count = 0;
@@ -738,6 +731,8 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
       "wrong dead time: paused_vetoed_count rises to {} in block={}, which has no paused time",
       paused_vetoed_count, progress.interval.luminosity_block);
   if (!progress.ends_luminosity_block) return;
+  runs_.back().is_count_lower_bound =
+      (progress.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
   const TriggerInterval& block = progress.interval;
   uint64_t misplaced_count = 0;
   for (EventNumber event = block.first_event; event < block.end_event; ++event) {
@@ -745,7 +740,8 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
         get_event(progress.run, event).trigger_time_ns.value_or(block.start_time.count()));
     misplaced_count += time < block.start_time || time > block.end_time ? 1 : 0;
   }
-  simulator_.require(misplaced_count <= progress.uncertainty.event_count,
+  simulator_.require(misplaced_count <= progress.uncertainty.event_count ||
+                         (progress.uncertainty.flags & Uncertainty::kCountDisputed) != 0,
                      "wrong luminosity block: run={} block={} has {} events of other blocks",
                      progress.run, block.luminosity_block, misplaced_count);
 }

@@ -31,7 +31,6 @@ struct EventHistory {
   bool lacks_stamp = false;  ///< A manager has assigned it without its trigger's record.
   bool lacks_type = false;   ///< Likewise, also by an assignment whose result cannot commit.
   bool is_replaced = false;  ///< The generator has lost it, and sent it again with another stamp.
-  bool has_misnumbered_fragment = false;  ///< A readout has taken one.
   /// The filter and context of each selection. After the outcome, only those of its filter.
   std::vector<std::pair<uint16_t, EventContext>> selections;
   /// The time and type of the trigger that a readout has received, unless it was a substitute.
@@ -51,12 +50,13 @@ struct RunHistory {
   std::vector<EventHistory> events;  ///< From `first_event` on.
   TriggerInterval luminosity;        ///< The last committed block.
   uint64_t paused_vetoed_count = 0;
-  uint64_t vetoed_count = 0;         ///< Of the committed blocks.
-  Duration inactive_time{};          ///< Their dead and paused time.
-  Duration start_time{};             ///< The simulated time of the RunStart's commit.
-  Duration stop_time{};              ///< The simulated time at which `state` became kStopped.
-  Duration command_time{};           ///< The simulated time that the RunStart names.
-  bool has_lost_start_time = false;  ///< A manager that missed that commit has been active.
+  uint64_t vetoed_count = 0;          ///< Of the committed blocks.
+  Duration inactive_time{};           ///< Their dead and paused time.
+  Duration start_time{};              ///< The simulated time of the RunStart's commit.
+  Duration stop_time{};               ///< The simulated time at which `state` became kStopped.
+  Duration command_time{};            ///< The simulated time that the RunStart names.
+  bool is_count_lower_bound = false;  ///< The ledger says so.
+  bool has_lost_start_time = false;   ///< A manager that missed that commit has been active.
   uint32_t luminosity_block_count = 0;
   uint32_t resync_count = 0;
   uint32_t trigger_stop_count = 0;
@@ -102,6 +102,8 @@ class EventChecker final : public WorkloadObserver {
   Duration get_skipped_time(RunNumber run) const {
     return hardware_ != nullptr ? hardware_->get_run(run).skipped_time : 0ns;
   }
+  /// The sources whose readouts hold an intact fragment of `event` under its true number.
+  SourceSet get_witnesses(RunNumber run, EventNumber event);
   SourceSet get_down_sources() const { return down_sources_; }
 
   /// Called when a trigger of the current run is first seen.
@@ -112,7 +114,6 @@ class EventChecker final : public WorkloadObserver {
 
   void observe_trigger(SourceId source, const talvik_trigger& trigger) override;
   void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
-  void observe_misnumbered_fragment(const talvik_trigger& trigger) override;
   void check_event(RunNumber run, EventNumber event,
                    std::span<const FragmentHeader* const> fragments) override;
   void check_context(RunNumber run, EventNumber event, uint16_t filter,
@@ -175,7 +176,6 @@ class EventChecker final : public WorkloadObserver {
   void check_selected_block(EventNumber event, uint32_t luminosity_block);
   void check_offered_count(const TriggerInterval& interval);
   bool may_omit_event(EventNumber event);
-  bool may_invent_event(EventNumber event);
   void check_hardware_counters();
   void change_source(const SourceChange& change);
 

@@ -1,7 +1,5 @@
 // The readouts as witnesses of a run's events, when the trigger hardware or the trigger's disk
 // loses or falsifies them. The checkers compare each run with the hardware's own log.
-#include <gtest/gtest-spi.h>
-
 #include <gmock/gmock.h>
 
 #include "simulation/hardware_fixture.h"
@@ -76,7 +74,32 @@ class EvidenceRace : public HardwareFixture {
     simulator.run_for(10s);
     get_hardware().is_front_end_stalled = nullptr;
     wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
-    finish_exact_run();
+    finish_marked_run();
+  }
+
+  const RunHistory& finish_marked_run() {
+    if (cluster->get_run().state < RunState::kDraining) stop_run();
+    get_faults() = {};
+    get_hardware().credit_margin = 0;
+    const RunHistory& run = finish_test();
+    EXPECT_TRUE(run.is_count_lower_bound);
+    return run;
+  }
+
+  /// Until a further record arrives, a lag of all front ends looks like a lead of the hardware.
+  void finish_lagging_run() {
+    if (GetParam() % 2 == 1) {
+      EXPECT_FALSE(finish_exact_run().is_count_lower_bound);
+    } else {
+      EXPECT_EQ(finish_marked_run().decided_below + 1, get_hardware_run().get_next_event());
+    }
+  }
+
+  size_t count_disputed_blocks() const {
+    return std::ranges::count_if(get_records<TriggerProgress>(), [](const TriggerProgress& block) {
+      return block.ends_luminosity_block &&
+             (block.uncertainty.flags & Uncertainty::kCountDisputed) != 0;
+    });
   }
 
   /// Stops the run, and expects exactly the hardware's triggers.
@@ -122,7 +145,7 @@ TEST_P(EvidenceRace, DecideEventsThatWaitInFrontEndsAfterPowerLoss) {
   EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
 }
 
-TEST_P(EvidenceRace, DecideEveryFiredEventAfterMissedTriggerAndPowerLoss) {
+TEST_P(EvidenceRace, EndAtMissedTriggerAfterPowerLoss) {
   start_hardware({"cluster.readouts=2", "readout.buffer_size=400kB"});
   cluster->stop_node(kTriggerId, StopMode::kKill);
   const EventNumber missed_event = get_hardware_run().get_next_event() + 100 + 500 * GetParam();
@@ -135,7 +158,7 @@ TEST_P(EvidenceRace, DecideEveryFiredEventAfterMissedTriggerAndPowerLoss) {
   cluster->start_node(kTriggerId);
   ASSERT_GT(get_hardware_run().get_next_event(), missed_event + 100);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  finish_exact_run();
+  EXPECT_EQ(finish_marked_run().decided_below, missed_event);
 }
 
 TEST_P(EvidenceRace, InventNoEventForLeadingFrontEndAfterPowerLoss) {
@@ -153,8 +176,7 @@ TEST_P(EvidenceRace, InventNoEventForLeadingFrontEndAfterPowerLoss) {
   get_hardware().lose_power();
   cluster->start_node(kTriggerId);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  get_faults() = {};
-  EXPECT_EQ(finish_test().decided_below, get_hardware_run().get_next_event());
+  EXPECT_LT(finish_marked_run().decided_below, get_hardware_run().get_next_event());
 }
 
 TEST_P(EvidenceRace, ReuseNoNumberAfterPowerLossBeforeFirstCount) {
@@ -212,12 +234,12 @@ TEST_P(EvidenceRace, InventNoEventForJumpDuringRestart) {
   EXPECT_EQ(finish_exact_run().incomplete_count, 0);
 }
 
-TEST_P(EvidenceRace, DecideEventsWithoutRecordsAndFragmentsAtStop) {
+TEST_P(EvidenceRace, MarkCountWithoutRecordsAndFragmentsAtStop) {
   fire_without_records_and_fragments();
   stop_with_stalled_front_ends();
 }
 
-TEST_P(EvidenceRace, DecideDisputedEventsAfterRestart) {
+TEST_P(EvidenceRace, MarkDisputedCountAfterRestart) {
   fire_without_records_and_fragments();
   simulator.run_for(4s);
   ASSERT_THAT(get_trigger_status().reading_error, HasSubstr("no trigger record and no fragment"));
@@ -519,7 +541,7 @@ TEST_P(EvidenceRace, AwaitLostFragmentsOnlyOnceAfterPowerLoss) {
   get_hardware().should_miss_trigger = nullptr;
   simulator.run_for(7500ms);
   EXPECT_EQ(cluster->get_run().state, RunState::kStopped);
-  finish_exact_run();
+  finish_marked_run();
 }
 
 TEST_P(EvidenceRace, StartNoResyncForStampsThatGeneratorReplaced) {
@@ -633,7 +655,7 @@ TEST_P(EvidenceRace, DecideEventsWithoutRecordsIfEveryFrontEndLags) {
     get_hardware().set_credit_margin(0);
     wait_for_events(100);
   }
-  finish_exact_run();
+  finish_lagging_run();
 }
 
 TEST_P(EvidenceRace, DecideEventsOfLostTriggerDiskIfEveryFrontEndLags) {
@@ -660,7 +682,7 @@ TEST_P(EvidenceRace, DecideEventsOfLostTriggerDiskIfEveryFrontEndLags) {
     get_hardware().set_credit_margin(0);
     wait_for_events(100);
   }
-  finish_exact_run();
+  finish_lagging_run();
 }
 
 TEST_P(EvidenceRace, GetNoEvidenceFromProbesAfterPowerLoss) {
@@ -754,36 +776,43 @@ TEST_P(EvidenceRace, RepeatLossThatPrecedesFirstEvent) {
   finish_test();
 }
 
-// The checkers compare each block's `uncertain_events` with its events of other blocks.
-TEST_P(EvidenceRace, BoundEventsOfOtherBlocksAfterSmallJumpWithoutRecords) {
-  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
-  simulator.run_for(2s);
+// The checkers require the flag of each block that has events of other blocks.
+TEST_P(EvidenceRace, FlagBlocksAndInventNoEventAfterSmallJumpWithoutRecords) {
+  start_hardware(
+      {"trigger.luminosity_block=1s", fmt::format("cluster.readouts={}", 1 + GetParam() % 3)},
+      {.record_capacity = 0});
+  simulator.run_for(2500ms);
+  EXPECT_EQ(count_disputed_blocks(), 0);
   change_counters([](auto& counters) { counters.next_event += 16; });
   simulator.run_for(3s);
-  EXPECT_EQ(simulator.get_failure(), "");
+  EXPECT_EQ(count_disputed_blocks(), 3);
   restart_node(kTriggerId, StopMode::kKill);
   simulator.run_for(2s);
-  EXPECT_EQ(simulator.get_failure(), "");
+  EXPECT_EQ(count_disputed_blocks(), 5);
+  EXPECT_TRUE(finish_exact_run().is_count_lower_bound);
+}
+
+TEST_P(EvidenceRace, FlagNoBlockOfHealthyHardwareWithoutRecords) {
+  start_hardware({"trigger.luminosity_block=500ms"}, {.record_capacity = 0});
+  simulator.run_for(2s);
+  restart_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(2s);
+  EXPECT_FALSE(finish_exact_run().is_count_lower_bound);
+  EXPECT_EQ(count_disputed_blocks(), 0);
+}
+
+TEST_P(EvidenceRace, FlagBlocksOfCounterThatMissesTriggersWithoutRecords) {
+  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
+  const EventNumber stuck_event = get_hardware_run().get_next_event() + 100;
+  change_counters([=](auto& counters) {
+    if (counters.next_event > stuck_event)
+      counters.next_event = std::max(stuck_event, counters.next_event - 16);
+  });
+  simulator.run_for(2500ms);
+  EXPECT_EQ(count_disputed_blocks(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
-
-/// Each test expects the simulator's checks to fail.
-class KnownEvidenceIssue : public EvidenceRace {
- protected:
-  void TearDown() override {}
-};
-
-TEST_P(KnownEvidenceIssue, KeepEventsInTheirBlocksAfterSmallJumpWithOneReadout) {
-  start_hardware({"trigger.luminosity_block=1s", "cluster.readouts=1"}, {.record_capacity = 0});
-  simulator.run_for(2s);
-  ASSERT_EQ(simulator.get_failure(), "");
-  change_counters([](auto& counters) { counters.next_event += 16; });
-  simulator.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulator.get_failure(), ""), "events of other blocks");
-}
-
-INSTANTIATE_TEST_SUITE_P(Timing, KnownEvidenceIssue, testing::Range<uint64_t>(0, 1));
 
 }  // namespace
 }  // namespace talvik::simulation

@@ -1,6 +1,4 @@
 // Seeded faults of the front ends and of the last records, just before the hardware loses power.
-#include <gtest/gtest-spi.h>
-
 #include "base/random.h"
 #include "simulation/hardware_fixture.h"
 
@@ -21,7 +19,7 @@ void apply_fault(Fault fault, uint64_t step, int64_t stale_stamp_ns, FragmentHea
   if (fault == Fault::kCoarse) header.trigger_time_ns -= header.trigger_time_ns % 1'000'000;
 }
 
-TEST_P(PowerLossRace, DecideExactlyTheTriggersWithRecordOrFragments) {
+TEST_P(PowerLossRace, DecideRecordedTriggersAndMarkTheCount) {
   Random random(GetParam());
   const auto fault = static_cast<Fault>(GetParam() % static_cast<uint64_t>(Fault::kCount));
   const uint64_t step = 1 + random.draw_below(random.draw_below(2) == 0 ? 4 : 60);
@@ -67,18 +65,20 @@ TEST_P(PowerLossRace, DecideExactlyTheTriggersWithRecordOrFragments) {
     restart_node(kTriggerId, StopMode::kKill);
   }
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  EXPECT_EQ(cluster->get_run().decided_below, std::max(recorded_end, sent_end));
+  EXPECT_GE(cluster->get_run().decided_below, recorded_end);
+  EXPECT_LE(cluster->get_run().decided_below, std::max(recorded_end, sent_end));
+  EXPECT_TRUE(cluster->get_run().is_count_lower_bound);
   get_faults() = {};
   get_hardware().should_miss_trigger = nullptr;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, PowerLossRace, testing::Range<uint64_t>(0, 300));
 
-class KnownPowerLossIssue : public HardwareFixture {};
+class CommonLagRace : public HardwareFixture {};
 
-// A known issue, so the check is expected to fail.
 // All front ends miss the first trigger without a record, so the next fragments have its number.
-TEST_P(KnownPowerLossIssue, SelectNoEventWithFragmentsOfNextTrigger) {
+// No node can tell that from one trigger less, so the block must be marked.
+TEST_P(CommonLagRace, MarkBlockWhoseEventsHaveFragmentsOfNextTrigger) {
   start_hardware({"trigger.luminosity_block=20s", "manager.source_timeout=3s"});
   const EventNumber recorded_end = get_hardware_run().get_next_event() + 100;
   const EventNumber end_event = recorded_end + 4;
@@ -97,16 +97,11 @@ TEST_P(KnownPowerLossIssue, SelectNoEventWithFragmentsOfNextTrigger) {
   ASSERT_EQ(simulator.get_failure(), "");
   get_hardware().lose_power();
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  ASSERT_GT(cluster->get_run().decided_below, recorded_end);
-  bool is_incomplete = false;
-  for (const BlockOutcome& outcome : get_outcomes()) {
-    for (const MissingRange& range : outcome.missing)
-      is_incomplete |= outcome.first_event + range.first_index == recorded_end;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_incomplete), "is_incomplete");
+  EXPECT_EQ(cluster->get_run().decided_below, end_event - 1);
+  EXPECT_TRUE(cluster->get_run().is_count_lower_bound);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, KnownPowerLossIssue, testing::Range<uint64_t>(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seed, CommonLagRace, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
 }  // namespace talvik::simulation

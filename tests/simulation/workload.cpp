@@ -61,7 +61,6 @@ class Source final : public FragmentSource {
     } else if (fault == FragmentFault::kMisnumber) {
       ++fragment->event;
       fragment->checksum = compute_fragment_checksum(*fragment);
-      observer_.observe_misnumbered_fragment(trigger);
     } else if (fault != FragmentFault::kLate) {
       observer_.observe_fragment(source_, trigger);
     }

@@ -69,8 +69,6 @@ class WorkloadObserver {
   virtual void observe_trigger(SourceId source, const talvik_trigger& trigger) = 0;
   /// The readout has taken the intact fragment of `trigger`.
   virtual void observe_fragment(SourceId source, const talvik_trigger& trigger) = 0;
-  /// The readout has taken the fragment of `trigger` with FragmentFault::kMisnumber.
-  virtual void observe_misnumbered_fragment(const talvik_trigger& trigger) = 0;
   /// The selection on `filter` has got `context`.
   virtual void check_context(RunNumber run, EventNumber event, uint16_t filter,
                              const EventContext& context) = 0;

@@ -29,6 +29,26 @@ Bytes encode_canonical(TriggerInterval interval) {
   return encode(interval);
 }
 
+void report_uncertain_counts(const RunIndex& run, ErrorList& warnings) {
+  const auto count_blocks = [&](uint8_t flag) {
+    return std::ranges::count_if(run.block_qualities, [flag](const auto& quality) {
+      return (quality.uncertainty.flags & flag) != 0;
+    });
+  };
+  if (count_blocks(Uncertainty::kCountIsLowerBound) > 0) {
+    warnings.add_error(
+        "run={}: the trigger count is a lower bound, because the run ended without "
+        "a confirmed final count of the hardware",
+        run.start.run);
+  }
+  if (const auto block_count = count_blocks(Uncertainty::kCountDisputed); block_count > 0) {
+    warnings.add_error(
+        "run={}: in {} luminosity blocks, the hardware's trigger counter disagrees "
+        "with its records or with the fragments",
+        run.start.run, block_count);
+  }
+}
+
 }  // namespace
 
 OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected_sample_size,
@@ -38,6 +58,7 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
       config_(parse_run_config(run.start)),
       scope_(find_recomputation_scope(config_, run)) {
   for (const SourceOutage& outage : run.outages) outages_.emplace(outage.source, outage);
+  report_uncertain_counts(run, findings.warnings);
   if (scope_.has_other_version) {
     findings.warnings.add_error(
         "run={} used another version of a built-in plug-in, whose output is not recomputed",

@@ -108,6 +108,9 @@ json format_luminosity_block(const LuminositySummary& block,
   result["live_time_s"] = to_seconds(get_live_time(block.interval));
   result["uncertain_live_time_s"] = to_seconds(quality.uncertainty.live_time);
   result["uncertain_events"] = quality.uncertainty.event_count;
+  result["count_is_lower_bound"] =
+      (quality.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
+  result["count_disputed"] = (quality.uncertainty.flags & Uncertainty::kCountDisputed) != 0;
   result["selection_errors"] = quality.selection_errors;
   result["conditions_versions"] = quality.conditions_versions;
   return result;

@@ -1,27 +1,6 @@
 #include "roles/readout/evidence_server.h"
 
 namespace talvik {
-namespace {
-
-void add_held_fragments(const FragmentBuffer& buffer, const EvidenceRequest& request,
-                        FragmentEvidence& evidence) {
-  const size_t max_count = std::min(request.max_fragment_count, kMaxEvidenceFragmentCount);
-  const EventNumber end_event = std::min(request.events.end, buffer.get_credit_limit());
-  std::vector<FragmentStamp>& fragments = evidence.held_fragments;
-  for (EventNumber event = end_event;
-       event-- > request.events.first && (request.min_stamp_ns || fragments.size() < max_count);) {
-    const auto [state, bytes] = buffer.find_fragment(event);
-    // Its outcome is committed, so the trigger has counted it and every lower event.
-    if (state == FragmentLookup::kReleased) break;
-    if (state != FragmentLookup::kHeld) continue;
-    const int64_t stamp_ns = reinterpret_cast<const FragmentHeader*>(bytes.data())->trigger_time_ns;
-    if (fragments.size() < max_count) fragments.push_back({event, stamp_ns});
-    if (request.min_stamp_ns && stamp_ns >= *request.min_stamp_ns)
-      ++evidence.counted_fragment_count;
-  }
-}
-
-}  // namespace
 
 void EvidenceServer::start_run(RunNumber run) {
   run_ = run;
@@ -73,9 +52,13 @@ void EvidenceServer::send_evidence(const EvidenceRequest& request, const Fragmen
   if (buffer != nullptr) {
     evidence.receives_every_trigger = !is_partial && !buffer->expects_gaps(now);
     evidence.is_full = buffer->is_full();
-    add_held_fragments(*buffer, request, evidence);
-    evidence.latest_fragments =
-        buffer->get_position().list_latest_fragments(request.max_fragment_count);
+    evidence.latest_fragments = buffer->get_position().get_latest_fragments();
+    for (EventNumber event = request.events.first; event < request.events.get_end(); ++event) {
+      const auto [state, bytes] = buffer->find_fragment(event);
+      const auto* header = reinterpret_cast<const FragmentHeader*>(bytes.data());
+      evidence.stamps_ns.push_back(state == FragmentLookup::kHeld ? header->trigger_time_ns
+                                                                  : kNoStamp);
+    }
   }
   transport_.send(kTriggerId, evidence);
 }

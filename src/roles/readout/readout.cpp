@@ -225,11 +225,13 @@ void Readout::update_source_state() {
 
 bool Readout::handle_evidence_message(const Frame& frame, Time now) {
   const auto send_evidence = [&](const EvidenceRequest& request) {
+    if (!request.events.is_valid()) return false;
     const bool has_fragments = request.run == buffer_->get_run() && controller_.is_started() &&
                                !properties_.needs_triggers;
     if (has_fragments) read_source(now);
     evidence_.send_evidence(request, has_fragments ? &*buffer_ : nullptr,
                             settings_.answered_types.is_partial(), now);
+    return true;
   };
   return dispatch_message<EvidenceRequest>(frame, send_evidence) ||
          dispatch_message<AnnouncementRequest>(

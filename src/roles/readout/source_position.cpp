@@ -50,15 +50,6 @@ std::optional<EventNumber> SourcePosition::find_delivered_number(EventNumber eve
   return match != recent_.end() ? std::optional(match->event) : std::nullopt;
 }
 
-std::vector<SourcePosition::StampedEvent> SourcePosition::list_latest_fragments(
-    size_t count) const {
-  count = std::min(std::clamp(count, recent_.size(), history_.size()), next_index_);
-  std::vector<StampedEvent> fragments;
-  for (size_t index = next_index_ - count; index < next_index_; ++index)
-    fragments.push_back(history_[index % history_.size()]);
-  return fragments;
-}
-
 EventNumber SourcePosition::find_lowest_event(int64_t stamp_ns) const {
   const auto later = std::ranges::upper_bound(triggers_, stamp_ns, {}, &StampedEvent::stamp_ns);
   return later != triggers_.begin() ? std::prev(later)->event : 0;

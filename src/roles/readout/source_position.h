@@ -23,9 +23,7 @@ class SourcePosition {
   /// Notes a fragment of that read. Returns false, and keeps a copy, if the reference was so far
   /// behind that the fragment's number lacks some periods of the front end's counter.
   bool add_fragment(const FragmentHeader& header) {
-    const StampedEvent fragment{header.event, header.trigger_time_ns};
-    history_[next_index_ % history_.size()] = fragment;
-    recent_[next_index_++ % recent_.size()] = fragment;
+    recent_[next_index_++ % recent_.size()] = {header.event, header.trigger_time_ns};
     return header.trigger_time_ns < distant_stamp_ns_ || !withhold_fragment(header);
   }
 
@@ -37,8 +35,7 @@ class SourcePosition {
   /// trigger and its fragment is among the latest.
   std::optional<EventNumber> find_delivered_number(EventNumber event) const;
 
-  /// Returns the last `count` fragments, or 4 if that is more, in their order of arrival.
-  std::vector<StampedEvent> list_latest_fragments(size_t count) const;
+  const std::array<StampedEvent, 4>& get_latest_fragments() const { return recent_; }
 
  private:
   EventNumber find_lowest_event(int64_t stamp_ns) const;
@@ -47,7 +44,6 @@ class SourcePosition {
   std::deque<StampedEvent> triggers_;  // About one for each ManagerStatus, ascending.
   // The latest fragments. One wild stamp does not raise their minimum.
   std::array<StampedEvent, 4> recent_{};
-  std::array<StampedEvent, kMaxEvidenceFragmentCount> history_{};  // A longer ring of the same.
   size_t next_index_ = 0;
   int64_t distant_stamp_ns_ = INT64_MAX;  // The lowest that may be far beyond the reference.
   std::vector<Bytes> withheld_;

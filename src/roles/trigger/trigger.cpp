@@ -192,12 +192,6 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
     if (!run_.record.add_chunk(chunk)) continue;
     run_.record.adopt_progress(committed);
     add_span(create_span(chunk, chunk.interval.first_event));
-    std::vector<talvik_trigger_record> records(chunk.time_offsets.size());
-    for (size_t index = 0; index < records.size(); ++index) {
-      records[index] = {chunk.interval.first_event + index,
-                        chunk.interval.start_time.count() + chunk.time_offsets[index]};
-    }
-    append_recent_records(run_.recent_records, records);
     if (get_start_position(chunk.interval) >= committed.get_end()) {
       run_.totals.add_interval(chunk.interval, chunk.ends_luminosity_block);
     }
@@ -245,11 +239,8 @@ void Trigger::create_driver(Time now) {
       ChunkBuilder(run_.number, record.get_open_block(), vetoed_count, inactive_time,
                    {[this](TriggerSpan span) { add_span(std::move(span)); }, append_chunk,
                     std::bind_front(&TypeCredits::add_reading, &run_.type_credits)}),
-      transition_sequence_,
-      record.ends_in_pause(),
-      run_.has_record_ended,
-      record.get_corrections(),
-      run_.recent_records};
+      transition_sequence_, record.ends_in_pause(), run_.has_record_ended,
+      record.get_corrections()};
   run_.driver = device_.is_software()
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, evidence_, std::move(origin),

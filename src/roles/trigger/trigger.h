@@ -44,8 +44,6 @@ class Trigger final : public Node {
     TriggerControl origin;  // The state of the ledger from which this process continues the run.
     RunTotals totals;       // With the chunks that wait in `classifier`.
     AnnouncementRecovery announcements;  // Every span passes it on its way to `triggers_`.
-    // The last triggers of the recovered record, without types; see append_recent_records.
-    std::vector<talvik_trigger_record> recent_records;
     RunTotals classified_totals;
     PauseClassifier classifier;
     Duration confirmed_time{};           // See RunPauses.

@@ -112,7 +112,7 @@ talvik_plant_race_bug(no_majority_stamp roles/filter/block_builder.cpp
   ExcludeMinorityStampOfEventWithoutRecord "mixed fragments")
 # After a power loss of the hardware, the run ends at the last count.
 talvik_plant_race_bug(unproven_events roles/trigger/device/evidence_collector.cpp
-  "std::exchange(search_result_, {})" "ProvenEnd{}"
+  "find_agreed_end(answers, counted, max_stamp_ns)" "find_agreed_end({}, counted, max_stamp_ns)"
   DecideEveryFiredEventAfterPowerLoss "unbalanced")
 # START is repeated although the readouts hold fragments of the run.
 talvik_plant_race_bug(repeated_start roles/trigger/device/hardware_driver.cpp

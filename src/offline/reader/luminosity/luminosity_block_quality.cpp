@@ -197,6 +197,9 @@ uint32_t compute_quality_flags(const LuminosityBlockView& block,
     flags |= Details::kQualityUnknown;
   if (block.quality->conditions_versions.size() > 1) flags |= Details::kMixedConditions;
   const Uncertainty& uncertainty = block.quality->uncertainty;
+  if ((uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0)
+    flags |= Details::kCountIsLowerBound;
+  if ((uncertainty.flags & Uncertainty::kCountDisputed) != 0) flags |= Details::kCountDisputed;
   if (exceeds_share(uncertainty.event_count, conditions.max_uncertain_fraction, interval) ||
       uncertainty.live_time > conditions.max_uncertain_fraction * active_time) {
     flags |= Details::kUncertain;

@@ -30,8 +30,6 @@ class ChunkBuilder {
   /// The counters at the end of the last reading.
   const talvik_trigger_counters& get_counters() const { return counters_; }
 
-  uint32_t get_open_block() const { return chunk_.interval.luminosity_block; }
-
   /// No counter may have decreased. An event without a valid record in `records` is lost.
   /// Inactive time is charged to `cause`. Without one, the device was paused throughout.
   void add_reading(const talvik_trigger_counters& counters,

@@ -13,9 +13,7 @@ DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& devic
       corrections_(origin.corrections),
       has_record_ended_(origin.ends_run),
       reading_time_(now),
-      sequence_(origin.transition_sequence) {
-  records_.add_counted_records(origin.recent_records);
-}
+      sequence_(origin.transition_sequence) {}
 
 void DeviceDriver::fill_status(TriggerStatus& status, Time now) const {
   status.reading_error = reading_errors_.get_error(now);

@@ -22,7 +22,6 @@ class DeviceDriver {
     bool is_paused = false;
     bool ends_run = false;
     CounterCorrections corrections;
-    std::vector<talvik_trigger_record> recent_records;  ///< See append_recent_records.
   };
 
   struct Conditions {

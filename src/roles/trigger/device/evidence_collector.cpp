@@ -1,7 +1,6 @@
 #include "roles/trigger/device/evidence_collector.h"
 
-#include <map>
-#include <utility>
+#include "roles/trigger/device/counter_rules.h"
 
 namespace talvik {
 namespace {
@@ -10,6 +9,7 @@ namespace {
 constexpr Duration kIntervalPerReadout = 100us;
 constexpr Duration kMinRequestInterval = 5ms;
 constexpr Duration kAnswerTimeout = 500ms;
+constexpr uint32_t kTailEventsPerRequest = 4096;
 
 }  // namespace
 
@@ -19,9 +19,7 @@ EvidenceCollector::EvidenceCollector(uint16_t source_count, Transport& transport
 void EvidenceCollector::open_run(RunNumber run) {
   run_ = run;
   request_time_.reset();
-  search_end_ = UINT64_MAX;
-  search_result_ = {};
-  proven_stamp_ns_ = -1;
+  has_contradiction_ = false;
   for (Link& link : links_) link = {.is_connected = link.is_connected};
 }
 
@@ -46,94 +44,65 @@ void EvidenceCollector::handle_evidence(SourceId source, FragmentEvidence eviden
   link.answered_request = std::exchange(link.pending_request, std::nullopt);
   link.wait_start_time.reset();
   link.evidence = std::move(evidence);
+  const std::optional<int64_t> time_ns = link.answered_request->count_time_ns;
+  if (!time_ns || !link.is_required) return;
+  const int64_t next_stamp_ns = link.evidence.get_stamp_ns(1);
+  has_contradiction_ |=
+      link.evidence.get_stamp_ns(0) > *time_ns + kMaxCounterSkew.count() ||
+      (next_stamp_ns != kNoStamp && next_stamp_ns < *time_ns - kMaxCounterSkew.count());
 }
 
-CountEvidence EvidenceCollector::check_count(EventInterval events, int64_t min_stamp_ns, Time now) {
-  send_requests({run_, events, 1}, now);
+CountEvidence EvidenceCollector::check_count(const UnrecordedCount& count, Time now) {
+  // The reading is unchecked.
+  const EventNumber last_event = std::min(count.end_event, UINT64_MAX - 1) - 1;
+  const int64_t time_ns = std::clamp<int64_t>(count.time_ns, 0, kMaxEncodedDuration.count());
+  send_requests({{last_event, 2}, now, time_ns});
+  return combine_answers(count.min_stamp_ns, now);
+}
+
+CountEvidence EvidenceCollector::check_start(EventNumber first_event, Time now) {
+  send_requests({{first_event, 1}, now});
+  return combine_answers(0, now);
+}
+
+CountEvidence EvidenceCollector::combine_answers(int64_t min_stamp_ns, Time now) const {
   CountEvidence result{.request_time = now};
-  size_t receiving_count = 0;
-  size_t witness_count = 0;
-  size_t agreeing_count = 0;
-  std::map<std::pair<EventNumber, int64_t>, size_t> counts_by_last_fragment;
+  const auto add_fragment = [&](FragmentStamp fragment) {
+    if (fragment.stamp_ns >= min_stamp_ns)
+      result.supported_end = std::max(result.supported_end, fragment.event + 1);
+  };
   for (const Link& link : links_) {
     const FragmentEvidence& evidence = link.evidence;
+    const std::optional<Request>& request = link.answered_request;
     result.supported_end = std::max(result.supported_end, evidence.known_end);
-    for (const auto* fragments : {&evidence.held_fragments, &evidence.latest_fragments}) {
-      for (const FragmentStamp fragment : *fragments) {
-        if (fragment.stamp_ns >= min_stamp_ns)
-          result.supported_end = std::max(result.supported_end, fragment.event + 1);
-      }
-    }
+    if (request) add_fragment({request->events.first, evidence.get_stamp_ns(0)});
+    std::ranges::for_each(evidence.latest_fragments, add_fragment);
     if (!link.is_required) continue;
     result.request_time =
-        std::min(result.request_time,
-                 link.answered_request ? std::optional(link.answered_request->time) : std::nullopt);
-    if (!evidence.receives_every_trigger) continue;
-    ++receiving_count;
-    if (evidence.is_full) continue;
-    ++witness_count;
-    const FragmentStamp last =
-        evidence.latest_fragments.empty()
-            ? FragmentStamp{}
-            : std::ranges::max(evidence.latest_fragments, {}, &FragmentStamp::stamp_ns);
-    if (const size_t count = ++counts_by_last_fragment[{last.event, last.stamp_ns}];
-        count > agreeing_count) {
-      agreeing_count = count;
-      result.last_fragment = last;
-    }
-  }
-  const auto is_quorum = [&](size_t count) { return count >= 2 && 2 * count > receiving_count; };
-  result.can_contradict = is_quorum(agreeing_count);
-  if (result.can_contradict) {
-    agreement_time_ = now;
-  } else if (is_quorum(witness_count)) {
-    result.agreement_time = agreement_time_;
+        std::min(result.request_time, request ? std::optional(request->time) : std::nullopt);
+    result.can_contradict |= evidence.receives_every_trigger && !evidence.is_full;
   }
   return result;
 }
 
-CountEvidence EvidenceCollector::check_start(EventNumber first_event, Time now) {
-  return check_count({first_event, UINT64_MAX}, 0, now);
-}
-
-// Each answer has only the highest fragments, so the search descends in steps.
-std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
-    EventNumber first_event, int64_t min_stamp_ns, std::span<const talvik_trigger_record> records,
-    Time min_time, Time now) {
+std::optional<TailEvidence> EvidenceCollector::check_tail(CountedTriggers counted,
+                                                          int64_t max_stamp_ns, Time min_time,
+                                                          Time now) {
   if (now < min_time) return std::nullopt;
-  const EventInterval events{first_event, search_end_};
-  send_requests({run_, events, kMaxEvidenceFragmentCount, min_stamp_ns}, now);
-  EventNumber known_end = first_event;
-  bool has_full_readout = false;
+  const EventRange events{counted.end_event, kTailEventsPerRequest};
+  send_requests({events, now});
+  TailEvidence result;
   std::vector<const FragmentEvidence*> answers;
-  EventNumber listed_first = first_event;  // From it on, every answer lists all its fragments.
   for (const Link& link : links_) {
-    known_end = std::max(known_end, link.evidence.known_end);
+    result.known_end = std::max(result.known_end, link.evidence.known_end);
     if (!link.is_required) continue;
     const std::optional<Request>& request = link.answered_request;
-    if (!request || request->time < min_time || request->message.events != events ||
-        request->message.max_fragment_count != kMaxEvidenceFragmentCount) {
-      return std::nullopt;
-    }
+    if (!request || request->time < min_time || request->events != events) return std::nullopt;
     answers.push_back(&link.evidence);
-    has_full_readout |= link.evidence.is_full;
-    const std::vector<FragmentStamp>& fragments = link.evidence.held_fragments;
-    if (fragments.size() >= kMaxEvidenceFragmentCount)
-      listed_first = std::max(listed_first, std::min(fragments.back().event, search_end_ - 1));
+    result.has_full_readout |= link.evidence.is_full;
   }
-  const ProvenEnd majority_end =
-      find_majority_end(answers, {first_event, min_stamp_ns, proven_stamp_ns_, records});
-  search_result_ = std::ranges::max(search_result_, majority_end, {}, &ProvenEnd::end_event);
-  if (search_result_.end_event <= listed_first && listed_first > first_event) {
-    search_end_ = listed_first;
-    return std::nullopt;
-  }
-  ProvenEnd end = std::exchange(search_result_, {});
-  if (end.last_stamp_ns > 0) mark_counted(end.last_stamp_ns);
-  end.end_event = std::max(end.end_event, known_end);
-  end.has_full_readout = has_full_readout;
-  search_end_ = UINT64_MAX;
-  return end;
+  result.agreed = find_agreed_end(answers, counted, max_stamp_ns);
+  return result;
 }
 
 void EvidenceCollector::add_silent_sources(std::vector<SourceId>& sources, Time now) const {
@@ -147,7 +116,8 @@ void EvidenceCollector::add_silent_sources(std::vector<SourceId>& sources, Time 
   }
 }
 
-void EvidenceCollector::send_requests(const EvidenceRequest& request, Time now) {
+void EvidenceCollector::send_requests(const Request& request) {
+  const Time now = request.time;
   const Duration interval =
       std::max<Duration>(kMinRequestInterval, kIntervalPerReadout * std::ssize(links_));
   if (request_time_ && now < *request_time_ + interval) return;
@@ -158,8 +128,9 @@ void EvidenceCollector::send_requests(const EvidenceRequest& request, Time now) 
     Link& link = links_[source];
     if (is_first || !link.wait_start_time) link.wait_start_time = now;
     if (!link.is_connected || link.pending_request) continue;
-    link.pending_request = {request, now};
-    transport_.send({Role::kReadout, static_cast<SourceId>(source)}, link.pending_request->message);
+    link.pending_request = request;
+    transport_.send({Role::kReadout, static_cast<SourceId>(source)},
+                    EvidenceRequest{run_, request.events});
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "roles/trigger/device/fragment_vote.h"
+#include <utility>
+
+#include "roles/trigger/device/fragment_agreement.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
@@ -10,17 +12,27 @@ struct CountEvidence {
   EventNumber supported_end = 0;  ///< A fragment or an earlier trigger process confirms it.
   /// Every required readout has answered a request of this time or later.
   std::optional<Time> request_time;
-  /// Most of the required readouts that get a fragment of each trigger, and at least two, have room
-  /// for more and agree on their last one. One alone may have missed triggers.
+  /// A required readout gets a fragment of each trigger, and has room for more.
   bool can_contradict = false;
-  FragmentStamp last_fragment;  ///< The one that most of those readouts agree on.
-  /// Set if only that agreement is missing: the last time at which it held, or else `Time{}`. Their
-  /// answers may lie on either side of a trigger.
-  std::optional<Time> agreement_time;
+};
+
+/// A reading of the hardware whose last event has no record.
+struct UnrecordedCount {
+  EventNumber end_event = 0;
+  int64_t time_ns = 0;  ///< The hardware's.
+  /// A fragment with an earlier stamp supports no new event: its front end's counter is ahead.
+  int64_t min_stamp_ns = 0;
+};
+
+/// What the readouts know of the triggers that follow the last reading.
+struct TailEvidence {
+  CountedTriggers agreed;
+  EventNumber known_end = 0;      ///< A trigger process has counted the lower events.
+  bool has_full_readout = false;  ///< Further fragments may wait in its front end.
 };
 
 /// Asks the readouts for their fragments' event numbers and stamps, during one run. A readout is
-/// required unless it is down or masked. See journal/bugs/06-01-power-loss.md.
+/// required unless it is down or masked. See journal/raw-tail.md.
 class EvidenceCollector {
  public:
   /// `transport` must outlive it.
@@ -35,29 +47,26 @@ class EvidenceCollector {
 
   // Each of the next three sends the requests that are due, so repeat the call until it answers.
 
-  /// Checks the count `events.end`, which follows `events.first`. Only a fragment with a stamp from
-  /// `min_stamp_ns` on supports it: an earlier one comes from a counter that is ahead.
-  CountEvidence check_count(EventInterval events, int64_t min_stamp_ns, Time now);
+  CountEvidence check_count(const UnrecordedCount& count, Time now);
   /// Like check_count, for any event from `first_event` on.
   CountEvidence check_start(EventNumber first_event, Time now);
-  /// Returns the end of the highest event from `first_event` on that find_majority_end gives for
-  /// `records`, or that a trigger process has counted. The lower events have stamps below
-  /// `min_stamp_ns`. Uses only answers to requests from `min_time` on.
-  std::optional<ProvenEnd> find_proven_end(EventNumber first_event, int64_t min_stamp_ns,
-                                           std::span<const talvik_trigger_record> records,
-                                           Time min_time, Time now);
+  /// Applies find_agreed_end to the next events, so it must be repeated while it extends `counted`.
+  /// Uses only answers to requests from `min_time` on.
+  std::optional<TailEvidence> check_tail(CountedTriggers counted, int64_t max_stamp_ns,
+                                         Time min_time, Time now);
 
-  /// Notes that every trigger up to `stamp_ns` is counted, so such a fragment proves no further
-  /// one.
-  void mark_counted(int64_t stamp_ns) { proven_stamp_ns_ = std::max(proven_stamp_ns_, stamp_ns); }
+  /// True if, since the last call, a fragment's stamp has shown that a checked count was too high
+  /// or too low for its time.
+  bool take_contradiction() { return std::exchange(has_contradiction_, false); }
 
   /// Adds the readouts whose answer is overdue to the sorted `sources`.
   void add_silent_sources(std::vector<SourceId>& sources, Time now) const;
 
  private:
   struct Request {
-    EvidenceRequest message;
+    EventRange events;
     Time time;
+    std::optional<int64_t> count_time_ns;  // The hardware had counted `events.first` last by then.
   };
   struct Link {
     bool is_connected = false;
@@ -68,16 +77,14 @@ class EvidenceCollector {
     FragmentEvidence evidence;
   };
 
-  void send_requests(const EvidenceRequest& request, Time now);
+  void send_requests(const Request& request);
+  CountEvidence combine_answers(int64_t min_stamp_ns, Time now) const;
 
   Transport& transport_;
   std::vector<Link> links_;
   RunNumber run_ = 0;
   std::optional<Time> request_time_;
-  Time agreement_time_;
-  EventNumber search_end_ = UINT64_MAX;  // The higher fragments have been compared.
-  int64_t proven_stamp_ns_ = -1;         // Every further event has a later one.
-  ProvenEnd search_result_;              // What those prove.
+  bool has_contradiction_ = false;
 };
 
 }  // namespace talvik

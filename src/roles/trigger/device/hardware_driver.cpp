@@ -1,5 +1,5 @@
-// Follows trigger hardware. Its checked counters give the run's totals, and the readouts' fragments
-// replace a trigger counter that is lost or wrong.
+// Follows trigger hardware. Its checked counters give the run's totals. If the trigger counter is
+// lost or wrong, the run ends with the triggers on which all sources agree, as a lower bound.
 #include "base/log.h"
 #include "roles/trigger/device/device_driver.h"
 #include "roles/trigger/device/reading_checker.h"
@@ -60,11 +60,9 @@ class HardwareDriver final : public DeviceDriver {
       update_mode(conditions, now);
       if (!read_device(conditions, was_enabled, now)) interrupt_run(conditions, now);
     }
-    const std::optional<ReadingChecker::UnrecordedCount> count = checker_.find_unrecorded_count();
+    const std::optional<UnrecordedCount> count = checker_.find_unrecorded_count();
     const CountEvidence evidence =
-        count && phase_ == Phase::kRunning
-            ? evidence_.check_count(count->events, count->min_stamp_ns, now)
-            : CountEvidence{};
+        count && phase_ == Phase::kRunning ? evidence_.check_count(*count, now) : CountEvidence{};
     while (!is_finished()) {
       const std::optional<Reading> reading = checker_.take_reading(now, evidence);
       if (!reading) break;
@@ -226,20 +224,19 @@ class HardwareDriver final : public DeviceDriver {
     corrections_.start_paused_time = previous.start_paused_time;
     measure_start_delay(conditions, reading, now);
     builder_.set_corrections(corrections_);
-    if (reading.disputed_event_count > 0) add_disputed_events(reading.disputed_event_count);
     const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
                            reading.mode == TALVIK_TRANSITION_PAUSE;
-    // A counter that is ahead moves the first events of a luminosity block into the previous one.
-    const bool ends_block = counters.luminosity_block > builder_.get_open_block();
-    const Uncertainty moved_events{.event_count = ends_block ? checker_.get_max_counter_lead() : 0};
-    builder_.add_uncertainty(moved_events);
+    // A wrong counter moves events between the luminosity blocks on both sides of the reading.
+    const bool is_disputed =
+        evidence_.take_contradiction() || previous.dispute || corrections_.dispute;
+    const Uncertainty dispute{.flags = is_disputed ? Uncertainty::kCountDisputed : uint8_t{0}};
+    builder_.add_uncertainty(dispute);
     add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
                 {find_pauses(conditions, now).pauses, was_paused_, measure_paused_time(reading)});
-    builder_.add_uncertainty(moved_events);
+    builder_.add_uncertainty(dispute);
     paused_time_ = reading.paused_time;
     was_paused_ = conditions.status.state == RunState::kPaused ||
                   (was_paused_ && reading.mode != TALVIK_TRANSITION_RESUME);
-    add_disputed_events(reading.disputed_event_count);
     if (phase_ == Phase::kRunning && mode_ != 0 && reading.mode == mode_ &&
         reading.sequence == get_sequence()) {
       confirm_mode(reading, now);
@@ -251,17 +248,6 @@ class HardwareDriver final : public DeviceDriver {
   std::optional<Duration> measure_paused_time(const Reading& reading) const {
     if (paused_time_ < 0ns || reading.paused_time < paused_time_) return std::nullopt;
     return *reading.paused_time - *paused_time_;
-  }
-
-  // If they have fired after all, a later record counts them in a later luminosity block.
-  void add_disputed_events(uint64_t event_count) {
-    if (std::exchange(disputed_block_, builder_.get_open_block()) != disputed_block_ ||
-        event_count == 0) {
-      added_disputed_count_ = 0;
-    }
-    if (event_count <= added_disputed_count_) return;
-    builder_.add_uncertainty({.event_count = event_count - added_disputed_count_});
-    added_disputed_count_ = event_count;
   }
 
   // `reading` follows the acknowledgement of the present mode and of the limit that came with it.
@@ -356,49 +342,59 @@ class HardwareDriver final : public DeviceDriver {
     if (has_lost_run_) next_count_time_ = std::min(final_count_time_, now + kDrainInterval);
   }
 
-  // Ends the run after the last event that the ledger, a record or the fragments prove, or
-  // that the hardware has counted within its live time.
+  // Counts the events that have a record, and then those on which all sources agree.
   void count_fragments(const Conditions& conditions, Time now) {
     talvik_trigger_counters counters = builder_.get_counters();
-    if (!checker_.get_corrections().dispute)
-      evidence_.mark_counted(counters.time_ns - kMaxCounterSkew.count());
     const EventNumber previous_end = counters.next_event;
     const int64_t start_ns = counters.time_ns;
     const int64_t max_time_ns = start_ns + (has_lost_run_ ? kMaxUncountedTime.count() : 0);
-    const EventNumber recorded_end = records_.find_recorded_end(counters.next_event, max_time_ns);
+    const EventNumber recorded_end = records_.find_recorded_end(previous_end, max_time_ns);
     // A record that follows a lost one needs the counter as a second witness.
     const EventNumber confirmed_end =
         std::max(recorded_end, has_lost_run_ ? latest_counters_.next_event : 0);
-    std::vector<talvik_trigger_record> records = records_.get_counted_records();
+    // Disputed events have fired before the last reading.
+    CountedTriggers counted{
+        previous_end, last_stamp_ns_.value_or(
+                          corrections_.dispute ? corrections_.dispute->start_time_ns : start_ns)};
     for (const talvik_trigger_record& record : records_.find_records(previous_end, max_time_ns)) {
-      if (record.event >= confirmed_end) break;
-      counters.next_event = record.event + 1;
-      counters.time_ns = record.time_ns;
-      records.push_back(record);
+      if (record.event < confirmed_end) counted = {record.event + 1, record.time_ns};
     }
-    const std::optional<ProvenEnd> proven =
-        evidence_.find_proven_end(previous_end, start_ns + 1, records, next_count_time_, now);
-    if (!proven) return;
-    if (proven->last_stamp_ns <= max_time_ns)
-      counters.time_ns = std::max(counters.time_ns, proven->last_stamp_ns);
-    counters.next_event = std::max({counters.next_event, proven->end_event,
-                                    conditions.control.issued_end, checker_.get_plausible_end()});
+    const std::optional<TailEvidence> tail =
+        evidence_.check_tail(counted, max_time_ns, next_count_time_, now);
+    if (!tail) return;
+    last_stamp_ns_ = tail->agreed.stamp_ns;
+    counters.next_event = tail->agreed.end_event;
+    if (counters.next_event > previous_end) {
+      counters.time_ns = std::max(start_ns, *last_stamp_ns_);
+    } else if (const EventNumber end = std::max(tail->known_end, conditions.control.issued_end);
+               end > previous_end) {
+      // Without the stamps of these events, no fragment shows that it is of a later trigger.
+      counters.next_event = end;
+      last_stamp_ns_ = INT64_MAX;
+    }
+    const bool has_progress = counters.next_event > previous_end;
+    // A front end with flow control delivers the rest only once these events are released.
+    const bool had_outcomes =
+        std::exchange(has_outcomes_, conditions.status.decided_below >= counters.next_event);
+    const bool is_early = next_count_time_ < final_count_time_;
+    is_draining_ = has_progress || is_early || (tail->has_full_readout && !had_outcomes);
     // The hardware's dead time and luminosity blocks in that interval are lost.
     const Duration length(counters.time_ns - start_ns);
     builder_.add_uncertainty({length, counters.next_event - recorded_end,
                               length > 0ns ? checker_.get_max_offered_count(length) : 0});
     add_reading(counters, BusyCause::kHardware, now);
-    // A front end with flow control delivers the rest only once these events are released.
-    const bool had_outcomes =
-        std::exchange(has_outcomes_, conditions.status.decided_below >= counters.next_event);
-    has_full_readout_ = counters.next_event > previous_end
-                            ? has_full_readout_ || proven->has_full_readout
-                            : proven->has_full_readout && !had_outcomes;
-    const bool is_early = next_count_time_ < final_count_time_;
-    is_draining_ = has_full_readout_ || is_early;
-    if (!is_draining_) return finish_run();
+    if (!is_draining_) return finish_with_lower_bound();
     resync_count_ = conditions.control.state.resync_count;
-    next_count_time_ = std::min(now + kDrainInterval, is_early ? final_count_time_ : kNever);
+    next_count_time_ =
+        has_progress ? now : std::min(now + kDrainInterval, is_early ? final_count_time_ : kNever);
+  }
+
+  void finish_with_lower_bound() {
+    // The manager then waits for every readout to save its further fragments.
+    corrections_.dispute = {builder_.get_counters().time_ns};
+    builder_.set_corrections(corrections_);
+    builder_.add_uncertainty({.flags = Uncertainty::kCountIsLowerBound});
+    finish_run();
   }
 
   EvidenceCollector& evidence_;
@@ -408,12 +404,10 @@ class HardwareDriver final : public DeviceDriver {
   std::optional<Time> unfired_time_;  // No trigger had fired by then.
   bool has_fired_ = false;            // A readout has shown it, before any reading.
   bool has_lost_run_ = false;
-  Time next_count_time_;           // Of the fragments, in kCountingFragments.
-  Time final_count_time_;          // Every fragment that finds room arrives by then.
-  bool has_full_readout_ = false;  // Further fragments may wait in its front end.
-  bool has_outcomes_ = false;      // Every event had one at the last count of the fragments.
-  uint32_t disputed_block_ = 0;
-  uint64_t added_disputed_count_ = 0;  // To the uncertainty of that luminosity block.
+  Time next_count_time_;                  // Of the fragments, in kCountingFragments.
+  Time final_count_time_;                 // Every fragment that finds room arrives by then.
+  std::optional<int64_t> last_stamp_ns_;  // Each uncounted trigger has a later one.
+  bool has_outcomes_ = false;             // Every event had one at the last count of the fragments.
   std::string hold_reason_;
   int no_run_count_ = 0;
   Time no_run_time_ = kNever;  // Of the last such result, until a later reading is accepted.

@@ -63,9 +63,7 @@ ReadingChecker::ReadingChecker(const TriggerSettings& settings,
       add_wrapping(counters.time_ns - counters.dead_time_ns, corrections.dead_time_ns));
   if (const std::optional<CountDispute> dispute = std::exchange(offsets_.dispute, std::nullopt)) {
     unsupported_count_ = counters.next_event;
-    dispute_time_ns_ = dispute->start_time_ns;
-    plausible_end_ = dispute->plausible_end;
-    counter_lead_ = CounterLead(dispute->counter_lead);
+    supported_time_ns_ = dispute->start_time_ns;
   }
   if (corrections.time_ns != 0) clock_fault_ = kClockFault;
 }
@@ -78,7 +76,6 @@ void ReadingChecker::expect_run_time(Duration run_time, Time now) {
 
 void ReadingChecker::add_reading(const Reading& reading) {
   const talvik_trigger_counters& counters = reading.counters;
-  pending_lead_.add_reading(counters);
   if (pending_.empty()) return pending_.push_back(reading);
   const talvik_trigger_counters& previous = pending_.back().counters;
   // A plug-in repeats its last counters until it gets new ones, which confirms nothing.
@@ -109,11 +106,11 @@ void ReadingChecker::add_reading(const Reading& reading) {
   pending_.push_back(reading);
 }
 
-std::optional<ReadingChecker::UnrecordedCount> ReadingChecker::find_unrecorded_count() const {
+std::optional<UnrecordedCount> ReadingChecker::find_unrecorded_count() const {
   if (pending_.empty()) return std::nullopt;
   const EventNumber count = correct_counters(pending_.front().counters).next_event;
   if (count <= std::max(accepted_.next_event, records_.get_end_event())) return std::nullopt;
-  return UnrecordedCount{{accepted_.next_event, count},
+  return UnrecordedCount{count, pending_.front().counters.time_ns,
                          subtract_wrapping(supported_time_ns_, kMaxCounterSkew.count())};
 }
 
@@ -124,7 +121,6 @@ std::optional<Reading> ReadingChecker::take_reading(Time now, const CountEvidenc
       if (awaits_next_record() || (needs_confirmation() && !is_confirmed())) break;
       const std::optional<EventNumber> count = find_credible_count(evidence);
       if (!count) break;
-      update_plausible_end(*count, evidence);
       return accept_reading(*count, now);
     }
     is_count_disputed_ |= defect.kind == CounterDefect::kEventCount;
@@ -155,17 +151,8 @@ std::string ReadingChecker::find_hold_reason(EventNumber limit, Time now) {
 
 CounterCorrections ReadingChecker::get_corrections() const {
   CounterCorrections corrections = offsets_;
-  if (has_count_fault()) {
-    corrections.dispute = {supported_time_ns_};
-  } else if (unsupported_count_) {
-    corrections.dispute = {dispute_time_ns_, plausible_end_, counter_lead_.get_event_count()};
-  }
+  if (has_count_fault() || unsupported_count_) corrections.dispute = {supported_time_ns_};
   return corrections;
-}
-
-EventNumber ReadingChecker::get_plausible_end() const {
-  if (!unsupported_count_ || has_count_fault()) return 0;
-  return plausible_end_ - std::min(plausible_end_, counter_lead_.get_event_count());
 }
 
 std::optional<Duration> ReadingChecker::get_expected_run_time(Time now) const {
@@ -268,25 +255,16 @@ std::optional<EventNumber> ReadingChecker::find_credible_count(
   if (count <= unsupported_count_) return supported_end;
   const Duration wait_time = evidence.can_contradict ? settings_.source_timeout : 0ns;
   if (evidence.request_time < reading.time + wait_time) return std::nullopt;
-  if (evidence.agreement_time &&
-      evidence.request_time < std::max(reading.time, *evidence.agreement_time) + kFaultTime) {
-    return std::nullopt;
-  }
   const bool is_credible =
       !evidence.can_contradict && !unsupported_count_ && is_count_plausible(count - supported_end);
   return is_credible ? count : supported_end;
 }
 
-// Returns the live time of the first pending reading. That of the previous reading counts too,
-// because the hardware may latch its counters at different times.
-Duration ReadingChecker::get_recent_live_time() const {
-  return Duration(
-      subtract_wrapping(get_live_time_ns(pending_.front().counters), live_times_ns_.front()));
-}
-
-// True if the recent live time allows `event_count` triggers.
+// True if the live time of the first pending reading allows `event_count` triggers. That of the
+// previous reading counts too, because the hardware may latch its counters at different times.
 bool ReadingChecker::is_count_plausible(uint64_t event_count) const {
-  const Duration live_time = get_recent_live_time();
+  const Duration live_time(
+      subtract_wrapping(get_live_time_ns(pending_.front().counters), live_times_ns_.front()));
   return (live_time > 0ns || !has_accepted_reading_) &&
          event_count <= get_max_offered_count(live_time);
 }
@@ -437,7 +415,7 @@ Reading ReadingChecker::accept_reading(EventNumber next_event, Time now) {
   update_clock(reading, now);
   if (!is_limit_known_ || counters.next_event < inherited_count_)
     inherited_count_ = counters.next_event;
-  reading.disputed_event_count = std::exchange(counters.next_event, next_event) - next_event;
+  counters.next_event = next_event;
   update_count_state(raw, reading, now);
   // The limit of an acknowledged transition has replaced that of the earlier process.
   is_limit_known_ |= reading.mode != 0;
@@ -446,37 +424,6 @@ Reading ReadingChecker::accept_reading(EventNumber next_event, Time now) {
   discarded_.reset();
   pending_.pop_front();
   return reading;
-}
-
-// The first pending reading is about to be accepted with the count `supported_end`.
-void ReadingChecker::update_plausible_end(EventNumber supported_end,
-                                          const CountEvidence& evidence) {
-  const talvik_trigger_counters& raw = pending_.front().counters;
-  // The record of its last event shows that the counter is right.
-  if (records_.count_records(raw.next_event - 1, raw.next_event) > 0) {
-    counter_lead_.clear_lead();
-    pending_lead_.clear_lead();
-  }
-  counter_lead_.add_reading(raw);
-  if (evidence.can_contradict) {
-    counter_lead_.add_fragment(evidence.last_fragment);
-    pending_lead_.add_fragment(evidence.last_fragment);
-  }
-  if (!unsupported_count_) {
-    plausible_end_ = 0;
-    dispute_time_ns_ = raw.time_ns;
-  }
-  // Front ends that delivered a later trigger's fragment were not silent, so the counter is ahead.
-  if (evidence.can_contradict &&
-      evidence.last_fragment.stamp_ns > add_wrapping(dispute_time_ns_, kMaxCounterSkew.count())) {
-    plausible_end_ = 0;
-    return;
-  }
-  const EventNumber first_event = std::max(plausible_end_, supported_end);
-  if (raw.next_event > first_event && unsupported_count_.value_or(0) <= first_event &&
-      get_recent_live_time() > 0ns && is_count_plausible(raw.next_event - first_event)) {
-    plausible_end_ = raw.next_event;
-  }
 }
 
 // `reading` is about to be accepted, and `raw` is what the hardware gave.
@@ -488,7 +435,7 @@ void ReadingChecker::update_count_state(const talvik_trigger_counters& raw, cons
     count_fault_.clear();
     unsupported_count_.reset();
     supported_time_ns_ = raw.time_ns;
-  } else if (reading.disputed_event_count > 0) {
+  } else if (!has_count_fault()) {
     unsupported_count_ = std::max(unsupported_count_.value_or(0), raw.next_event);
     errors_.add_error(
         fmt::format("next_event={} has no trigger record and no fragment from event={} on",

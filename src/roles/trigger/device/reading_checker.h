@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "format/trigger_record.h"
-#include "roles/trigger/device/counter_lead.h"
 #include "roles/trigger/device/counter_rules.h"
 #include "roles/trigger/device/evidence_collector.h"
 #include "roles/trigger/record/record_queue.h"
@@ -29,8 +28,6 @@ struct Reading {
   Duration unmeasured_time{};
   /// A bound of the vetoes since the last reading, if their counter had to be corrected.
   uint64_t unmeasured_vetoed_count = 0;
-  /// The events beyond `counters.next_event` that only the hardware's counter has.
-  uint64_t disputed_event_count = 0;
 };
 
 /// Passes on only those readings that the credit limit, the elapsed time, the records, the
@@ -39,12 +36,6 @@ struct Reading {
 /// journal/hardware-input.md.
 class ReadingChecker {
  public:
-  /// The arguments of EvidenceCollector::check_count.
-  struct UnrecordedCount {
-    EventInterval events;
-    int64_t min_stamp_ns = 0;
-  };
-
   /// `counters` are the last true ones, and include `corrections`. If `is_joining`, an earlier
   /// process has written a limit that this one does not know. The references must outlive the
   /// checker.
@@ -73,17 +64,8 @@ class ReadingChecker {
   uint64_t get_max_offered_count(Duration interval) const {
     return get_max_trigger_count(std::max(settings_.rate, offered_rate_), interval);
   }
-  /// Returns a bound of the events by which the trigger counter is ahead, or 0 if no fragment has
-  /// shown a lead.
-  uint64_t get_max_counter_lead() const {
-    const uint64_t min_lead = pending_lead_.get_event_count();
-    return min_lead > 0 ? min_lead + get_max_offered_count(0ns) : 0;
-  }
   /// True while the records replace the trigger counter.
   bool has_count_fault() const { return !count_fault_.empty(); }
-  /// Returns the end of the disputed events that the live time explains, or 0. Their fragments may
-  /// be late or lost, so a run that ends during the dispute must include them.
-  EventNumber get_plausible_end() const;
 
  private:
   std::optional<Duration> get_expected_run_time(Time now) const;
@@ -93,7 +75,6 @@ class ReadingChecker {
   CounterDefect find_jump(size_t index) const;
   CounterDefect find_count_defect(const talvik_trigger_counters& counters, EventNumber limit) const;
   std::optional<EventNumber> find_credible_count(const CountEvidence& evidence) const;
-  Duration get_recent_live_time() const;
   bool is_count_plausible(uint64_t event_count) const;
   int64_t get_live_time_ns(const talvik_trigger_counters& raw) const;
   double estimate_offered_rate(size_t index) const;
@@ -107,7 +88,6 @@ class ReadingChecker {
   void correct_vetoes(const talvik_trigger_counters& counters);
   void count_as_dead(const talvik_trigger_counters& counters, Duration max_time);
   Reading accept_reading(EventNumber next_event, Time now);
-  void update_plausible_end(EventNumber supported_end, const CountEvidence& evidence);
   void update_count_state(const talvik_trigger_counters& raw, const Reading& reading, Time now);
   void update_luminosity_block(talvik_trigger_counters& counters, Time now);
   void update_clock(Reading& reading, Time now);
@@ -131,11 +111,7 @@ class ReadingChecker {
   std::string count_fault_;         // While it is set, the records give the count.
   // Set while the counter is ahead of the records and fragments: the highest count that was so.
   std::optional<EventNumber> unsupported_count_;
-  EventNumber plausible_end_ = 0;
-  CounterLead counter_lead_{0};
-  CounterLead pending_lead_{0};  // Of all readings. The latest fragments follow the accepted ones.
-  int64_t dispute_time_ns_ = 0;  // The hardware's, at the first reading of the present dispute.
-  int64_t supported_time_ns_;    // The hardware's, at the last reading whose count was accepted.
+  int64_t supported_time_ns_;  // The hardware's, at the last reading whose count was accepted.
   // The hardware's live time at the last two accepted readings, the older first.
   std::array<int64_t, 2> live_times_ns_;
   std::string overrun_fault_;

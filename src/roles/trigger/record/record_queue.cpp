@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "wire/evidence_messages.h"
-
 namespace talvik {
 namespace {
 
@@ -15,14 +13,6 @@ constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxBatchCount = 1 << 16;
 
 }  // namespace
-
-void append_recent_records(std::vector<Record>& recent_records, std::span<const Record> records) {
-  constexpr size_t kMinCount = kMaxEvidenceFragmentCount;
-  records = records.last(std::min(records.size(), kMinCount));
-  if (recent_records.size() > 2 * kMinCount)
-    recent_records.erase(recent_records.begin(), recent_records.end() - kMinCount);
-  recent_records.insert(recent_records.end(), records.begin(), records.end());
-}
 
 void RecordQueue::read_records(TriggerDevice& device, const talvik_trigger_counters& previous,
                                Time now) {
@@ -52,7 +42,6 @@ void RecordQueue::release_records(const talvik_trigger_counters& counters, Time 
   const auto passed_end =
       std::ranges::lower_bound(records_, counters.time_ns, {}, &Record::time_ns);
   if (counted_end < passed_end) report_record(*counted_end, now);
-  add_counted_records({records_.begin(), counted_end});
   records_.erase(records_.begin(), std::max(counted_end, passed_end));
 }
 

@@ -9,10 +9,6 @@
 
 namespace talvik {
 
-/// Appends `records` to `recent_records`, which keeps at least the last kMaxEvidenceFragmentCount.
-void append_recent_records(std::vector<talvik_trigger_record>& recent_records,
-                           std::span<const talvik_trigger_record> records);
-
 /// The trigger records that wait for the counters that count them. They ascend strictly in event
 /// and time: a record that contradicts its neighbours is discarded, and its event has no record.
 class RecordQueue {
@@ -30,11 +26,6 @@ class RecordQueue {
   void release_records(const talvik_trigger_counters& counters, Time now);
 
   std::span<const talvik_trigger_record> get_records() const { return records_; }
-  /// The latest records whose events the counters include; see append_recent_records.
-  const std::vector<talvik_trigger_record>& get_counted_records() const { return counted_records_; }
-  void add_counted_records(std::span<const talvik_trigger_record> records) {
-    append_recent_records(counted_records_, records);
-  }
   /// After the last record, or 0 if there is none.
   EventNumber get_end_event() const { return records_.empty() ? 0 : records_.back().event + 1; }
   /// Returns the records from `first_event` on that are not later than `time_ns`.
@@ -53,7 +44,6 @@ class RecordQueue {
   ReadingErrors& errors_;
   std::span<const TriggerTypeConfig> types_;
   std::vector<talvik_trigger_record> records_;
-  std::vector<talvik_trigger_record> counted_records_;
 };
 
 }  // namespace talvik
