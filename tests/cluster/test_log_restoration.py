@@ -21,8 +21,8 @@ def list_etcd_directories(cluster):
     return [cluster.data_directory / f"etcd-{index}" for index in range(3)]
 
 
-def restore_log(cluster, check=True):
-    return cluster.call("restore-log", cluster.data_directory, "--to",
+def restore_log(cluster, *options, check=True):
+    return cluster.call("restore-log", cluster.data_directory, *options, "--to",
                         *list_etcd_directories(cluster), check=check)
 
 
@@ -237,20 +237,65 @@ def test_restore_without_a_retired_storage_node(cluster):
     assert cluster.read_outcomes(3)
 
 
-def test_require_storage_node_whose_directory_is_absent(cluster: Cluster) -> None:
+def check_refusal(cluster: Cluster, expected_text: str, *options: object) -> None:
+    result = restore_log(cluster, *options, check=False)
+    assert result.returncode != 0 and expected_text in result.stderr
+    assert not list(cluster.data_directory.glob("etcd-*/*/restored-keys"))
+
+
+def test_require_storage_node_whose_directory_is_absent_or_empty(cluster: Cluster) -> None:
     cluster.run({"cluster.storage_nodes": 3})
     node_directory = cluster.data_directory / "storage-2"
     for directory in [*list_etcd_directories(cluster), node_directory]:
         shutil.rmtree(directory)
-    # Without the cluster file, nothing shows that storage:2 has been in this directory.
-    moved_file = cluster.config_path.rename(cluster.directory / "moved.toml")
-    result = restore_log(cluster, check=False)
-    assert result.returncode != 0 and "the ledger has storage:2" in result.stderr
-    assert not any(directory.exists() for directory in list_etcd_directories(cluster))
+    check_refusal(cluster, "--give-up storage:2")
     node_directory.mkdir()
-    restore_log(cluster)
-    moved_file.rename(cluster.config_path)
+    check_refusal(cluster, "--give-up storage:2")
+    check_refusal(cluster, "--give-up storage:2", "--give-up", "storage:1")
+    check_refusal(cluster, "storage:3 is neither", "--give-up", "storage:3")
+    restore_log(cluster, "--give-up", "storage:2")
     cluster.run({"cluster.storage_nodes": 3})
+    assert "gave up storage:2" in cluster.call("log", cluster.data_directory).stdout
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_require_absent_storage_node_that_shorter_archives_show_as_down_or_lack(
+        cluster: Cluster, is_added_later: bool) -> None:
+    cluster.up({"cluster.storage_nodes": 2 if is_added_later else 3, "restart.policy": "never",
+                "storage.timeout": "3s"})
+    if not is_added_later:
+        cluster.signal_node("storage:2", signal.SIGKILL)
+        cluster.wait_for_status(lambda status: status["node_counts"]["storage_nodes"].get("down"))
+    cluster.wait_for_status(lambda status: status["settled"])
+    cluster.down()
+    backups = [shutil.copytree(cluster.data_directory / name, cluster.directory / name)
+               for name in ("storage-0", "storage-1")]
+    cluster.run({"cluster.storage_nodes": 3})
+    # Only storage:2 has archived the run.
+    (cluster.data_directory / "storage-2").rename(cluster.directory / "storage-2")
+    for backup in backups:
+        shutil.rmtree(cluster.data_directory / backup.name)
+        backup.rename(cluster.data_directory / backup.name)
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    check_refusal(cluster, "--give-up storage:2")
+    cluster.config_path.unlink()
+    check_refusal(cluster, "the current cluster file")
+
+
+def test_require_retired_storage_node_until_the_ledger_has_the_end_of_its_retirement(
+        cluster: Cluster) -> None:
+    cluster.up({"cluster.storage_nodes": 3, "restart.policy": "never", "storage.timeout": "3s"})
+    cluster.signal_node("storage:2", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: status["node_counts"]["storage_nodes"].get("down"))
+    cluster.wait_for_status(lambda status: status["settled"])
+    cluster.down()
+    save_archives(cluster)
+    cluster.run({"cluster.storage_nodes": 3})
+    cluster.run({"cluster.storage_nodes": 3, "cluster.retired": ["storage:2"]})
+    revert_archives_and_remove_log(cluster)
+    shutil.rmtree(cluster.data_directory / "storage-2")
+    check_refusal(cluster, "--give-up storage:2")
 
 
 def test_require_storage_node_that_the_cluster_file_places_elsewhere(cluster: Cluster) -> None:
@@ -262,7 +307,7 @@ def test_require_storage_node_that_the_cluster_file_places_elsewhere(cluster: Cl
     shutil.copy(cluster.config_path, other_directory)
     result = cluster.call("restore-log", other_directory, "--to", *list_etcd_directories(cluster),
                           check=False)
-    assert result.returncode != 0 and "the ledger has storage:1" in result.stderr
+    assert result.returncode != 0 and "--give-up storage:1" in result.stderr
     restore_log(cluster)
 
 
@@ -290,7 +335,7 @@ def test_require_retired_storage_node_that_still_holds_events(cluster: Cluster) 
     def is_retired_node_required() -> bool:
         result = cluster.call(*command, check=False)
         assert result.returncode != 0
-        return "start storage:2" in result.stderr
+        return "--give-up storage:2" in result.stderr
 
     wait_until(is_retired_node_required)
     cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 2)
@@ -305,7 +350,7 @@ def test_use_no_other_archive_after_a_read_error(cluster: Cluster) -> None:
         ["strace", "-f", "-P", last_file, "-e", "inject=openat:error=EIO", BINARY, "restore-log",
          cluster.data_directory, "--to", target], capture_output=True, text=True)
     assert "INJECTED" in result.stderr
-    assert result.returncode != 0 and "start storage:0" in result.stderr
+    assert result.returncode != 0 and "--give-up storage:0" in result.stderr
     assert not target.exists()
 
 
@@ -314,13 +359,19 @@ def commit_commands(cluster: Cluster, pair_count: int) -> None:
         cluster.control(command, 0)
 
 
-def test_replace_longer_log_that_lacks_an_archived_commit(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_trimmed", [False, True])
+def test_replace_longer_log_that_lacks_an_archived_commit(
+        cluster: Cluster, is_trimmed: bool) -> None:
     cluster.run({"trigger.duration": "200ms"})
     backup = cluster.directory / "backup"
     shutil.copytree(cluster.data_directory, backup)
     cluster.up()
-    cluster.signal_node("storage:0", signal.SIGSTOP)  # The log is then not trimmed.
-    commit_commands(cluster, 25)
+    if is_trimmed:
+        cluster.control("start")
+        cluster.wait_for_status(lambda status: status["sequence"] > 2500)
+    else:
+        cluster.signal_node("storage:0", signal.SIGSTOP)
+        commit_commands(cluster, 25)
     cluster.kill_cluster()
     for directory in list_etcd_directories(cluster):
         directory.rename(cluster.directory / directory.name)
@@ -333,7 +384,11 @@ def test_replace_longer_log_that_lacks_an_archived_commit(cluster: Cluster) -> N
         shutil.rmtree(directory)
         (cluster.directory / directory.name).rename(directory)
 
-    restore_log(cluster)
+    options = []
+    for directory in list_etcd_directories(cluster) if is_trimmed else []:
+        check_refusal(cluster, f"--give-up {directory}", *options)
+        options += ["--give-up", directory]
+    restore_log(cluster, *options)
     cluster.run()
     cluster.audit()
 

@@ -66,7 +66,7 @@ def test_each_include_is_of_a_linked_target():
     ("base|format|ledger|wire|config|runtime", "(?!(base|format|ledger|wire|config)$).*"),
     ("roles/.*", "(?!(base|format|ledger|wire|config|roles/common|plugin/interface)$).*"),
     ("(?!cli$|node$|roles/).*", "roles/.*"),
-    ("node|service/.*|deploy", "offline/(audit|export|transfer).*"),
+    ("node|service/.*|deploy", "offline/(audit|export|restoration|transfer).*"),
     ("offline/.*|http", "service/.*"),
 ])
 def test_layer_does_not_depend_on(dependents, forbidden):

@@ -39,6 +39,10 @@ class Ledger {
   uint64_t find_first_entry(const RunIndex& run, EventInterval events) const;
   /// Returns the number of archives that hold entry `sequence`, or a later one.
   size_t count_archives(uint64_t sequence) const;
+  /// False if `node` was skipped.
+  bool has_archive(const NodeFilesPointer& node) const {
+    return std::ranges::count(archives_, node) > 0;
+  }
   /// True if any archive still answers.
   bool is_reachable() const;
   /// Throws InputError if the ledger has no such run.

@@ -101,8 +101,7 @@ struct Dataset {
   std::map<uint16_t, NodeFilesPointer> storage_nodes;
   /// Set if the directory is the copy of one run, and lacks the other runs in its ledger.
   std::optional<RunNumber> only_run;
-  std::vector<uint16_t> retired_storage_nodes;  ///< According to the cluster file, if there is one.
-  LedgerId trigger_ledger_id = 0;               ///< Of a local trigger directory, if it has one.
+  LedgerId trigger_ledger_id = 0;  ///< Of a local trigger directory, if it has one.
 
   std::vector<NodeFilesPointer> list_archives() const;
   /// Throws InputError if `only_run` is another run.

@@ -180,8 +180,6 @@ DataSource open_cluster_source(const Config& cluster, const std::stop_token& sto
                                                    stop_token, outage_count);
     source.storage_nodes[index] = node;
     source.scanners[index] = node;
-    if (cluster.retired_nodes.contains({Role::kStorage, index}))
-      source.retired_storage_nodes.push_back(index);
   }
   return source;
 }

@@ -1,1 +1,1 @@
-talvik_add_library(transfer talvik_audit talvik_runtime talvik_etcd)
+talvik_add_library(transfer talvik_audit talvik_runtime)

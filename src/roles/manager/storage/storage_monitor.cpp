@@ -95,6 +95,15 @@ bool StorageMonitor::may_retire(uint16_t node, Time now) const {
   return true;
 }
 
+bool StorageMonitor::may_end_retirement(uint16_t node, Time now) const {
+  const auto has_unavailable_batches = [](const StorageNode& other) {
+    return !other.is_retired && other.status.unavailable_batch_count > 0;
+  };
+  return (node >= nodes_.size() || nodes_[node].is_retired) && !ledger_.get_storage(node).up &&
+         std::ranges::count(ledger_.retired_storage_nodes, node) == 0 && may_retire(node, now) &&
+         std::ranges::none_of(nodes_, has_unavailable_batches);
+}
+
 void StorageMonitor::update_retirements(Time now) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     bool& is_retired = nodes_[index].is_retired;
@@ -243,10 +252,16 @@ uint16_t StorageMonitor::find_fullest_node() const {
 }
 
 void StorageMonitor::stream_entries() {
+  // `talvik restore-log` skips a retired node, so its archive must never be the longest.
+  uint64_t archived_end = 0;
+  for (const StorageNode& node : nodes_) {
+    if (!node.is_retired) archived_end = std::max(archived_end, node.status.archived.sequence + 1);
+  }
   for (size_t index = 0; index < nodes_.size(); ++index) {
     StorageNode& node = nodes_[index];
     const uint64_t confirmed = std::max(node.status.received_sequence, tail_.get_first_sequence());
-    const uint64_t end = std::min(tail_.get_next_sequence(), confirmed + kMaxUnconfirmedEntries);
+    const uint64_t end = std::min({tail_.get_next_sequence(), confirmed + kMaxUnconfirmedEntries,
+                                   node.is_retired ? archived_end : UINT64_MAX});
     uint64_t next = std::max(node.sent_sequence + 1, tail_.get_first_sequence());
     while (node.connected && next < end) {
       LedgerEntries message{.first_sequence = next};
@@ -289,7 +304,11 @@ void StorageMonitor::collect_records(std::vector<LedgerRecord>& records, Time no
   const size_t initial_count = records.size();
   update_retirements(now);
   for (size_t index = 0; index < std::max(nodes_.size(), ledger_.storage.size()); ++index) {
-    if (const auto change = create_change(index, now)) records.emplace_back(*change);
+    if (const auto change = create_change(index, now)) {
+      records.emplace_back(*change);
+    } else if (may_end_retirement(index, now)) {
+      records.emplace_back(StorageRetirement{static_cast<uint16_t>(index)});
+    }
   }
   for (StorageNode& node : nodes_) {
     // One relocation per entry bounds the entry's size.
@@ -337,7 +356,7 @@ bool StorageMonitor::is_settled(Time now) const {
     const StorageNode& node = nodes_[index];
     const StorageStatus& status = node.status;
     if (node.is_retired || !has_working_disk(index, now)) {
-      if (ledger_.get_storage(index).up) return false;
+      if (ledger_.get_storage(index).up || may_end_retirement(index, now)) return false;
     } else if (is_committed_incarnation(index) && status.archived == ledger_.position &&
                status.published_sequence == ledger_.position.sequence &&
                status.missing_batch_count == 0 && status.single_copy_batch_count == 0 &&

@@ -75,6 +75,8 @@ class StorageMonitor {
   void update_retirements(Time now);
   /// True if no batch would depend on `node` alone once it is marked down.
   bool may_retire(uint16_t node, Time now) const;
+  /// True if `node` needs a StorageRetirement.
+  bool may_end_retirement(uint16_t node, Time now) const;
   void update_disk_fault(uint16_t node, Time now);
   bool has_working_disk(uint16_t node, Time now) const;
   /// True if the disk of `node` has failed or hung for `storage_timeout`.

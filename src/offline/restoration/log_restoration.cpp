@@ -1,6 +1,6 @@
-#include "offline/transfer/log_restoration.h"
+#include "offline/restoration/log_restoration.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,7 +8,7 @@
 #include "etcd/supervisor/member_store.h"
 #include "ledger/ledger_state.h"
 #include "ledger/restoration.h"
-#include "offline/reader/outcomes/kept_outcome_stream.h"
+#include "offline/reader/ledger.h"
 
 namespace talvik {
 namespace {
@@ -35,64 +35,67 @@ LedgerState read_last_checkpoint(const Ledger& ledger) {
       fmt::format("the checkpoint of run={} is damaged", locations.back().run));
 }
 
-/// False if the ledger shows that `node` holds no batch.
-bool may_hold_batches(const Ledger& ledger, uint16_t node) {
-  const LedgerSummary& summary = ledger.get_summary();
-  try {
-    for (RunNumber run = summary.run; !ledger.is_retired(run); --run) {
-      if (summary.is_pruned(run)) continue;
-      ErrorList gaps;
-      KeptOutcomeStream outcomes(ledger, ledger.read_run_header(run),
-                                 {.first_event = summary.get_pruned_end(run)}, gaps);
-      while (const std::optional<DecidedBlock> block = outcomes.read_block()) {
-        if (std::ranges::count(block->outcome.storage_nodes, node) > 0) return true;
-      }
-    }
-  } catch (const std::runtime_error&) {
-    return true;
-  }
-  return false;
+/// Returns why the archive of `node` is not among those of `ledger`, or an empty string.
+std::string describe_absence(const Dataset& dataset, const Ledger& ledger, uint16_t node) {
+  if (!dataset.storage_nodes.contains(node)) return "the directory or cluster file lacks it";
+  if (ledger.get_node_errors().contains(node)) return ledger.get_node_errors().at(node);
+  return ledger.has_archive(dataset.storage_nodes.at(node)) ? "" : "it has no intact ledger file";
 }
 
-/// Returns the storage nodes that may have served outcomes from the longest archive. A retired node
-/// does so until it is empty. Throws if `ledger` lacks the archive of one of them.
-std::vector<uint16_t> check_needed_archives(const Dataset& dataset, const Ledger& ledger) {
-  const std::vector<StorageNodeSummary>& recorded_nodes = ledger.get_summary().storage_nodes;
-  for (size_t node = 0; node < recorded_nodes.size(); ++node) {
-    if (dataset.storage_nodes.contains(node)) continue;
-    const bool is_up = !recorded_nodes[node].down && recorded_nodes[node].incarnation != 0;
-    if (!is_up && !may_hold_batches(ledger, node)) continue;
-    throw std::runtime_error(fmt::format(
-        "the ledger has storage:{0}, whose archive may be longer, but the given directory or "
-        "cluster file lacks it; use --config with the current cluster file, or create an empty "
-        "subdirectory storage-{0} if its disk is lost",
-        node));
+/// Throws unless each storage node of the ledger and of the cluster file has answered, is given up,
+/// or is retired according to both. Either of them may be outdated.
+void check_archives(const Dataset& dataset, const Ledger& ledger, const LedgerState& state,
+                    const RestorationOptions& options) {
+  std::set<uint16_t> nodes;
+  for (const auto& [node, files] : dataset.storage_nodes) nodes.insert(node);
+  for (size_t node = 0; node < std::max(state.storage.size(), options.storage_node_count); ++node)
+    nodes.insert(node);
+  std::set<std::string> unknown_names = options.given_up;
+  for (const std::filesystem::path& directory : options.etcd_directories)
+    unknown_names.erase(directory);
+  std::string absences;
+  for (const uint16_t index : nodes) {
+    const NodeId node{Role::kStorage, index};
+    const bool is_retired =
+        std::ranges::count(state.retired_storage_nodes, index) > 0 &&
+        (index >= options.storage_node_count || options.retired_nodes.contains(node));
+    const std::string absence = describe_absence(dataset, ledger, index);
+    if (unknown_names.erase(format_node_id(node)) > 0 || is_retired || absence.empty()) continue;
+    absences += fmt::format("\n  {0}: {1}. If its disk is lost for good, add --give-up {0}",
+                            format_node_id(node), absence);
   }
-  std::vector<uint16_t> nodes;
-  for (const auto& [node, archive] : dataset.storage_nodes) {
-    const bool is_retired = std::ranges::count(dataset.retired_storage_nodes, node) > 0;
-    if (is_retired && ledger.get_summary().get_storage_node(node).down &&
-        !may_hold_batches(ledger, node)) {
-      continue;
-    }
-    nodes.push_back(node);
-    if (!ledger.get_node_errors().contains(node)) continue;
-    throw std::runtime_error(fmt::format(
-        "{}; {}start storage:{}, on an empty disk if its own is lost",
-        ledger.get_node_errors().at(node),
-        is_retired ? "its retirement is incomplete, so remove it from cluster.retired and " : "",
-        node));
+  if (!unknown_names.empty()) {
+    throw InputError(fmt::format("--give-up {} is neither a storage node nor a directory of --to",
+                                 *unknown_names.begin()));
   }
-  return nodes;
+  if (absences.empty()) return;
+  throw std::runtime_error(
+      "these storage nodes may have archived further commits; mount their disks, and with --config "
+      "start them:" +
+      absences);
 }
 
-/// False if `log` ends before `position`, or has another entry there.
-bool may_contain_position(const KeyValueMap& log, LedgerPosition position) {
+/// Throws unless `log`, which is in `directory`, lacks the last entry of `state` or is given up.
+void check_replaceable(const KeyValueMap& log, const std::filesystem::path& directory,
+                       const LedgerState& state, const RestorationOptions& options) {
+  const LedgerPosition archived = state.position;
   const LedgerPosition end = get_head(log).position;
-  if (end.sequence <= position.sequence) return end == position;
-  const auto entry = log.find(format_entry_key(position.sequence + 1));
-  return entry == log.end() ||
-         is_successor(position, strip_checksum(entry->first, entry->second).value());
+  const auto next = log.find(format_entry_key(archived.sequence + 1));
+  if (end.sequence > archived.sequence && next == log.end()) {
+    if (options.given_up.contains(directory)) return;
+    throw std::runtime_error(fmt::format(
+        "the log in {0} ends at sequence={1}, and is trimmed beyond sequence={2}, where the "
+        "archives end. Either a storage node has an old disk, or the log is of another history. To "
+        "replace the log and lose its later commits, add --give-up {0}",
+        directory.string(), end.sequence, archived.sequence));
+  }
+  if (next == log.end()
+          ? end != archived
+          : !is_successor(archived, strip_checksum(next->first, next->second).value()))
+    return;
+  throw InputError(fmt::format(
+      "the log in {} ends at sequence={}, and the archives at sequence={}: nothing to restore",
+      directory.string(), end.sequence, archived.sequence));
 }
 
 /// Throws InputError if no etcd member could use a log that this process writes to `directory`.
@@ -132,13 +135,15 @@ ReplayedLedger replay_archives(const Ledger& ledger) {
 
 /// The log holds a checkpoint of the archived entries, and one entry that records the restoration.
 /// That entry stops an open run, whose hardware may have applied a lost resync or pause.
-KeyValueMap create_log_keys(const ReplayedLedger& replayed) {
+KeyValueMap create_log_keys(const ReplayedLedger& replayed, const std::set<std::string>& given_up) {
   const LogHead& head = replayed.head;
   const Duration unix_time = std::chrono::system_clock::now().time_since_epoch();
+  std::string comment = "any commit that was not yet archived is lost";
+  if (!given_up.empty()) comment += fmt::format("; gave up {}", fmt::join(given_up, " "));
   const OperatorAction action{.run = replayed.state.run,
                               .unix_time_ns = unix_time.count(),
                               .command = kRestorationCommand,
-                              .comment = "any commit that was not yet archived is lost"};
+                              .comment = comment};
   std::vector<LedgerRecord> records{action};
   if (replayed.state.is_run_open() && replayed.state.state != RunState::kDraining)
     records.emplace_back(RunStateChange{replayed.state.run, RunState::kDraining});
@@ -159,21 +164,17 @@ KeyValueMap create_log_keys(const ReplayedLedger& replayed) {
 
 }  // namespace
 
-LogRestoration restore_log(const Dataset& dataset,
-                           const std::vector<std::filesystem::path>& etcd_directories,
-                           const StateCheck& check_state) {
-  std::ranges::for_each(etcd_directories, check_target_directory);
+LogRestoration restore_log(const Dataset& dataset, const RestorationOptions& options) {
+  std::ranges::for_each(options.etcd_directories, check_target_directory);
   const Ledger ledger(dataset);
-  const std::vector<uint16_t> needed_nodes = check_needed_archives(dataset, ledger);
   const ReplayedLedger replayed = replay_archives(ledger);
   const LedgerState& state = replayed.state;
-  check_state(state, needed_nodes);
-  const KeyValueMap keys = create_log_keys(replayed);
+  check_archives(dataset, ledger, state, options);
+  const KeyValueMap keys = create_log_keys(replayed, options.given_up);
   std::vector<MemberStore> stores;
-  for (const std::filesystem::path& directory : etcd_directories) {
+  for (const std::filesystem::path& directory : options.etcd_directories) {
     const StoredLog log = stores.emplace_back(directory).read_log();
     const LogHead head = get_head(log.keys);
-    const uint64_t sequence = head.position.sequence;
     if (head.ledger_id != 0 && state.ledger_id != 0 && head.ledger_id != state.ledger_id) {
       throw InputError(fmt::format(
           "the log in {} has ledger_id={:016x}, and the archives have ledger_id={:016x}; move its "
@@ -182,12 +183,8 @@ LogRestoration restore_log(const Dataset& dataset,
     }
     // An earlier attempt may have failed at its sync, or at another directory.
     const bool is_repetition = log.position.generation == kRestoredGeneration &&
-                               sequence <= get_head(keys).position.sequence;
-    if (may_contain_position(log.keys, state.position) && !is_repetition) {
-      throw InputError(fmt::format(
-          "the log in {} ends at sequence={}, and the archives at sequence={}: nothing to restore",
-          directory.string(), sequence, state.position.sequence));
-    }
+                               head.position.sequence <= get_head(keys).position.sequence;
+    if (!is_repetition) check_replaceable(log.keys, directory, state, options);
   }
   for (const MemberStore& store : stores) store.replace_log(keys);
   return {state.position, state.is_run_open() ? state.run : 0};

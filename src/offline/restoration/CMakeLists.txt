@@ -1,0 +1,1 @@
+talvik_add_library(restoration talvik_reader talvik_etcd)
