@@ -28,7 +28,7 @@ void store_segment(StorageCluster& cluster, RunNumber run, EventNumber first_eve
 
 /// Returns false if the deletion needs no more than `operation_count` changes of the disk.
 bool run_with_crash(size_t operation_count, bool loses_power, const Step& prepare,
-                    const Step& start_deletion, const Step& check_result) {
+                    const Step& start_deletion, const Step& check_result, bool needs_peers) {
   StorageCluster cluster(
       3, {.memory = 64 << 10, .reserved_space = 1 << 20, .segment_idle_time = 300ms},
       operation_count + 1);
@@ -36,7 +36,10 @@ bool run_with_crash(size_t operation_count, bool loses_power, const Step& prepar
   wait_until_settled(cluster);
   store_segment(cluster, 1, 0);
   prepare(cluster);
-  for (const uint16_t node : {1, 2}) cluster.kill_node(node);
+  const auto kill_peers = [&] {
+    for (const uint16_t node : {1, 2}) cluster.kill_node(node);
+  };
+  if (!needs_peers) kill_peers();
   bool has_crashed = false;
   cluster.get_disk(0).inject_fault = [&](std::string_view operation, const std::string& /*path*/) {
     has_crashed =
@@ -44,10 +47,16 @@ bool run_with_crash(size_t operation_count, bool loses_power, const Step& prepar
     return has_crashed ? std::optional(std::errc::io_error) : std::nullopt;
   };
   start_deletion(cluster);
-  cluster.run_for(1s);
+  cluster.run_for(needs_peers ? 3s : 1s);
+  if (needs_peers) kill_peers();
   loses_power ? cluster.cut_power(0) : cluster.kill_node(0);
   cluster.get_disk(0).inject_fault = nullptr;
   cluster.start_node(0);
+  if (needs_peers) {
+    cluster.run_for(2s);
+    EXPECT_TRUE(std::ranges::includes(cluster.read_published(0), cluster.get_placed(0)));
+    for (const uint16_t node : {1, 2}) cluster.start_node(node);
+  }
   wait_until_settled(cluster);
   EXPECT_EQ(cluster.read_published(0), cluster.get_placed(0));
   EXPECT_FALSE(cluster.get_placed(0).empty());
@@ -56,10 +65,10 @@ bool run_with_crash(size_t operation_count, bool loses_power, const Step& prepar
 }
 
 void crash_at_each_step(const Step& prepare, const Step& start_deletion,
-                        const Step& check_result = {}) {
+                        const Step& check_result = {}, bool needs_peers = false) {
   for (const bool loses_power : {false, true}) {
     size_t count = 0;
-    while (run_with_crash(count, loses_power, prepare, start_deletion, check_result)) {
+    while (run_with_crash(count, loses_power, prepare, start_deletion, check_result, needs_peers)) {
       ASSERT_FALSE(testing::Test::HasFailure())
           << "operation_count=" << count << " loses_power=" << loses_power;
       ++count;
@@ -114,7 +123,33 @@ TEST(DeletionCrashTest, remove_relocated_batch_from_a_segment) {
                      [](StorageCluster& cluster) {
                        cluster.commit_relocation(
                            {.kept_node = 1, .old_node = 0, .new_node = 2, .batches = {{1, 2, 3}}});
-                     });
+                     },
+                     {}, /*needs_peers=*/true);
+}
+
+TEST(SurplusCopyTest, keep_relocated_batch_until_both_holders_confirm_theirs) {
+  for (const bool is_published : {false, true}) {
+    StorageCluster cluster(
+        3, {.memory = 64 << 10, .reserved_space = 1 << 20, .segment_idle_time = 300ms});
+    cluster.commit(RunStart{.run = 1});
+    wait_until_settled(cluster);
+    const BatchKey key{1, 0, 1};
+    for (const uint16_t node : {0, 1}) ASSERT_TRUE(cluster.write_batch(node, key));
+    cluster.commit_outcome(key, {0, 1});
+    if (is_published) wait_until_settled(cluster);
+    for (const uint16_t node : {0, 1, 2}) cluster.kill_node(node);
+    cluster.commit_relocation({.kept_node = 1, .old_node = 0, .new_node = 2, .batches = {key}});
+    cluster.start_node(0);
+    cluster.run_for(5s);
+    EXPECT_EQ(cluster.read_published(0).count(key), 1);
+    for (const uint16_t node : {1, 2}) {
+      cluster.replace_disk(node);
+      cluster.start_node(node);
+    }
+    wait_until_settled(cluster);
+    for (const uint16_t node : {0, 1, 2})
+      EXPECT_EQ(cluster.read_published(node).count(key), node == 0 ? 0 : 1);
+  }
 }
 
 TEST(RetiredNodeTest, hand_over_batches_whose_holders_are_both_retired) {

@@ -18,7 +18,9 @@ size_t get_max_request_count(uint64_t largest_size) {
 }  // namespace
 
 void BatchFetcher::add_batch(const BatchKey& key, const Placement& placement, bool is_probe) {
-  waiting_.push_back({key, placement, is_probe});
+  if (placement.other_holder) return waiting_.push_back({key, placement, is_probe});
+  waiting_.push_front({key, placement, /*is_probe=*/true});  // Its removal may make room.
+  ++surplus_count_;
 }
 
 std::optional<uint16_t> BatchFetcher::select_peer(const Fetch& fetch, Time now) const {
@@ -27,6 +29,8 @@ std::optional<uint16_t> BatchFetcher::select_peer(const Fetch& fetch, Time now) 
     if (std::ranges::count(fetch.asked_peers, peer) > 0) continue;
     if (const auto retry = retry_times_.find(peer);
         retry != retry_times_.end() && now < retry->second)
+      continue;
+    if (!fetch.placement.other_holder && std::ranges::count(fetch.placement.holders, peer) == 0)
       continue;
     if (peer == fetch.placement.other_holder || (!selected && !context_.is_down(peer))) {
       selected = peer;
@@ -42,6 +46,10 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   if (request == requested_.end() || request->asked_peers.back() != peer.index) return;
   Fetch fetch = std::move(*request);
   requested_.erase(request);
+  if (!fetch.placement.other_holder) {
+    fetch.confirmation_count += response.is_present ? 1 : 0;
+    return waiting_.push_front(std::move(fetch));
+  }
   if (response.is_present) {
     ++failures_.batch_count;
     failures_.has_present_batch = true;
@@ -91,18 +99,32 @@ void BatchFetcher::record_failure(const Fetch& fetch) {
                    fetch.key.first_event + placement.last_index});
 }
 
+void BatchFetcher::finish_surplus_probe(const Fetch& fetch) {
+  --surplus_count_;
+  const auto [first, second] = fetch.placement.holders;
+  if (fetch.confirmation_count == kCopyCount && !context_.domains.share_domain(first, second)) {
+    removable_keys_.insert(fetch.key);
+  } else {
+    ++failures_.kept_surplus_count;
+  }
+}
+
 Time BatchFetcher::advance(Time now) {
+  const bool may_fetch =
+      now >= next_request_time_ && unsynced_bytes_ <= 2 * context_.config.max_unsynced_size;
   while (!waiting_.empty() && requested_.size() < get_max_request_count(largest_size_) &&
-         now >= next_request_time_ && unsynced_bytes_ <= 2 * context_.config.max_unsynced_size) {
+         (may_fetch || is_fetching_stopped_ || waiting_.front().is_probe)) {
     Fetch fetch = std::move(waiting_.front());
     waiting_.pop_front();
-    if (context_.get_pruning_ledger().is_pruned(fetch.key)) continue;
+    const bool is_surplus = !fetch.placement.other_holder;
+    if (!is_surplus && context_.get_pruning_ledger().is_pruned(fetch.key)) continue;
     const std::optional<uint16_t> peer = select_peer(fetch, now);
     if (!peer) {
-      record_failure(fetch);
+      is_surplus ? finish_surplus_probe(fetch) : record_failure(fetch);
       continue;
     }
     fetch.is_probe |=
+        is_fetching_stopped_ ||
         !writer_.has_room(largest_size_, context_.follower.get_status().repair_reserve_bytes);
     context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key, fetch.is_probe});
     fetch.asked_peers.push_back(*peer);

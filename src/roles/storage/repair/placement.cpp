@@ -138,6 +138,27 @@ Placements read_latest_placements(FileSystem& disk, const KnownLedger& ledger, u
   return placements;
 }
 
+/// Sets `holders` in those of `inventory.placements` that were relocated away.
+void add_holders(FileSystem& disk, const KnownLedger& ledger, uint64_t file_index,
+                 Inventory& inventory) {
+  Placements& placements = inventory.placements;
+  const auto has_other_holder = [](const auto& pair) { return !!pair.second.other_holder; };
+  if (std::ranges::all_of(placements, has_other_holder)) return;
+  const auto read_entry = [&](const LedgerEntry& entry, Placements& /*found*/) {
+    for (const LedgerRecord& record : entry.records) {
+      const auto* relocation = std::get_if<Relocation>(&record);
+      if (relocation == nullptr) continue;
+      for (const BatchKey& key : relocation->batches) {
+        if (const auto placement = placements.find(key); placement != placements.end())
+          placement->second.holders = {relocation->kept_node, relocation->new_node};
+      }
+    }
+  };
+  read_placements(disk, ledger, file_index, read_entry, inventory);
+  for (const uint64_t index : find_later_relocation_files(ledger.summary, file_index, placements))
+    read_placements(disk, ledger, index, read_entry, inventory);
+}
+
 /// Returns the file with the outcome of `key`, unless a damaged file misleads the search.
 uint64_t find_outcome_file(FileSystem& disk, const KnownLedger& ledger, const BatchKey& key) {
   uint64_t first = ledger.summary.retention.get_first_kept_file();
@@ -253,6 +274,7 @@ Inventory take_inventory(FileSystem& disk, const KnownLedger& ledger, uint64_t f
     add_placements(entry, node, found);
   };
   inventory.placements = read_latest_placements(disk, ledger, file_index, read_entry, inventory);
+  add_holders(disk, ledger, file_index, inventory);
   if (has_two_down_nodes(summary)) {
     inventory.unavailable_count = std::ranges::count_if(
         read_latest_placements(disk, ledger, file_index,

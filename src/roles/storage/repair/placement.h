@@ -19,6 +19,8 @@ struct Placement {
   uint32_t first_index = 0;
   uint32_t last_index = 0;
   uint32_t event_count = 0;
+  /// Of a batch that was relocated away: the nodes that hold it now. take_inventory sets them.
+  std::array<uint16_t, 2> holders{};
 };
 using Placements = std::map<BatchKey, Placement>;
 

@@ -10,6 +10,8 @@ constexpr Duration kBacklogInterval = 1s;
 /// The shortest time between checks for the backlog, which bounds their cost when a long outage
 /// of other nodes leaves every file with one.
 constexpr Duration kCheckInterval = 20ms;
+/// While a loss is reported, a check repairs for only this long, so that the loss is probed again.
+constexpr Duration kRepairSlice = 3s;
 /// Bounds the size of a StorageStatus.
 constexpr size_t kMaxListedLosses = 256;
 
@@ -36,7 +38,7 @@ uint64_t Reconciler::get_reconciled_sequence() const {
     sequence = std::min(sequence, check_->file_index * kLedgerFileEntries);
   }
   for (const auto& [file_index, backlog] : backlogs_) {
-    if (backlog.unchecked || backlog.missing_count > 0) {
+    if (backlog.unchecked || backlog.missing_count > 0 || backlog.surplus_count > 0) {
       return std::min(sequence, file_index * kLedgerFileEntries);
     }
   }
@@ -56,7 +58,7 @@ uint64_t Reconciler::get_checked_sequence() const {
 uint64_t Reconciler::get_missing_count() const {
   uint64_t count = 0;
   for (const auto& [file_index, backlog] : backlogs_) count += backlog.missing_count;
-  return std::max<uint64_t>(count, parts_.fetcher.get_pending_count());
+  return std::max<uint64_t>(count, parts_.fetcher.get_missing_count());
 }
 
 uint64_t Reconciler::get_single_copy_count() const {
@@ -109,8 +111,7 @@ void Reconciler::handle_entry(const LedgerEntry& entry) {
   Placements placements;
   add_placements(entry, context_.index, placements);
   for (const auto& [key, placement] : placements) {
-    if (check_ && check_->job_running) check_->superseded.insert(key);
-    if (!placement.other_holder) parts_.staging.unplace_batch(key);
+    if (check_) check_->superseded.insert(key);
     if (!placement.other_holder || !parts_.staging.place_batch(key, sequence) ||
         context_.must_replace(*placement.other_holder)) {
       schedule_check(get_ledger_file_index(sequence));
@@ -165,6 +166,7 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
           FileSystem& disk) { return take_inventory(disk, ledger, file_index, node, *finder); },
       [this](std::optional<Inventory>& inventory, Time now) {
         check_->job_running = false;
+        check_->repair_end = now + kRepairSlice;
         if (inventory && inventory->damaged_ledger_file) {
           parts_.archive.repair_file(*inventory->damaged_ledger_file);
           // Nothing can be checked, and the later runs must not wait for it.
@@ -197,14 +199,14 @@ void Reconciler::apply_inventory(Inventory& inventory) {
   check_->result.unavailable_count = inventory.unavailable_count;
   check_->result.unchecked |= inventory.is_incomplete;
   removed_batches_ |= inventory.has_changed_files;
-  std::set<BatchKey> removed;
   std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder to replace.
   for (const auto& [key, placement] : inventory.placements) {
     if (check_->superseded.contains(key) || context_.get_pruning_ledger().is_pruned(key)) continue;
     const bool published = inventory.published.contains(key);
     if (!placement.other_holder) {
-      check_->result.unchecked |= !parts_.staging.unplace_batch(key);
-      if (published) removed.insert(key);
+      if (!parts_.staging.place_batch(key, placement.sequence) && !published) continue;
+      parts_.fetcher.add_batch(key, placement, /*is_probe=*/true);
+      check_->limits_sequence = true;
     } else if (!parts_.staging.place_batch(key, placement.sequence) && !published) {
       if (!recovery_finished_) parts_.staging.protect_missing_batch(key);
       parts_.fetcher.add_batch(key, placement, check_->is_probe);
@@ -216,7 +218,6 @@ void Reconciler::apply_inventory(Inventory& inventory) {
       ++check_->result.single_copy_count;
     }
   }
-  if (!removed.empty()) remove_batches(std::move(removed));
   if (!single_copies.empty()) {
     // At random, so that batches that cannot be relocated hold up no others.
     const auto group = std::next(single_copies.begin(),
@@ -234,7 +235,8 @@ void Reconciler::apply_inventory(Inventory& inventory) {
 
 void Reconciler::remove_batches(std::set<BatchKey> keys) {
   // A copy that is relocated back later is staged anew, and published after this job.
-  check_->job_running = check_->limits_sequence = true;
+  check_->job_running = true;
+  for (const BatchKey& key : keys) check_->result.unchecked |= !parts_.staging.unplace_batch(key);
   submit_job(
       parts_.maintenance_queue,
       [keys = std::move(keys)](FileSystem& disk) { return remove_published_batches(disk, keys); },
@@ -246,10 +248,30 @@ void Reconciler::remove_batches(std::set<BatchKey> keys) {
       });
 }
 
+bool Reconciler::advance_check(Time now) {
+  if (check_->job_running) return false;
+  if (!parts_.fetcher.has_surplus_probes()) {
+    std::set<BatchKey> keys = parts_.fetcher.take_removable_keys();
+    std::erase_if(keys, [this](const BatchKey& key) { return check_->superseded.contains(key); });
+    if (!keys.empty()) remove_batches(std::move(keys));
+  }
+  if (parts_.fetcher.get_pending_count() == 0 && !parts_.relocator.is_active())
+    return !check_->job_running;
+  const auto has_loss = [](const auto& pair) { return !pair.second.lost_events.empty(); };
+  if (now >= check_->repair_end && !check_->has_yielded &&
+      std::ranges::any_of(backlogs_, has_loss)) {
+    check_->has_yielded = check_->is_probe = true;
+    parts_.fetcher.stop_fetching();
+    parts_.relocator.shorten_group();
+  }
+  return false;
+}
+
 void Reconciler::finish_check(Time now) {
   Backlog result = check_->result;
   BatchFetcher::Failures failures = parts_.fetcher.take_failures();
   result.missing_count += failures.batch_count;
+  result.surplus_count = failures.kept_surplus_count;
   result.lost_events = std::move(failures.lost_events);
   result.due_time = now + (result.unchecked ? kRetryInterval : kBacklogInterval);
   const auto previous = backlogs_.extract(check_->file_index);
@@ -261,12 +283,13 @@ void Reconciler::finish_check(Time now) {
   result.needs_probe = !result.lost_events.empty() && !has_found_batches;
   const bool has_new_entries = previous && previous.mapped().unchecked;
   const bool term_ended = check_->term && *check_->term != context_.get_own_term();
-  if (has_new_entries || term_ended) result.due_time = now;
+  if (has_new_entries || term_ended || (check_->has_yielded && has_found_batches))
+    result.due_time = now;
   if (std::exchange(backlog_checked_, false) && !term_ended && !has_found_batches)
     next_check_time_ = now + kCheckInterval;
   result.unchecked |= has_new_entries;
   if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0 ||
-      result.unavailable_count > 0) {
+      result.unavailable_count > 0 || result.surplus_count > 0) {
     backlogs_[check_->file_index] = result;
     backlog_time_ = std::min(backlog_time_, result.due_time);
   }
@@ -306,10 +329,7 @@ Time Reconciler::advance(Time now) {
     start_sweep();
   }
   if (check_) {
-    if (check_->job_running || parts_.fetcher.get_pending_count() > 0 ||
-        parts_.relocator.is_active()) {
-      return kNever;
-    }
+    if (!advance_check(now)) return kNever;
     finish_check(now);
   }
   const auto has_returned = [&](uint64_t index) { return !parts_.archive.is_lost(index); };

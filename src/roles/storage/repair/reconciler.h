@@ -8,8 +8,8 @@
 namespace talvik::storage {
 
 /// Makes the node hold exactly what the ledger places on it: it fetches what is missing, removes
-/// what was relocated away, and relocates what has lost its second copy. It checks one ledger file
-/// at a time, newest first, so it needs no table of all batches.
+/// what was relocated away once both holders confirm it, and relocates what has lost its second
+/// copy. It checks one ledger file at a time, newest first, so it needs no table of all batches.
 class Reconciler {
  public:
   struct Parts {
@@ -48,6 +48,7 @@ class Reconciler {
     uint64_t missing_count = 0;
     uint64_t single_copy_count = 0;
     uint64_t unavailable_count = 0;
+    uint64_t surplus_count = 0;  ///< Copies that were relocated away, and are still needed.
     LostEventTable lost_events;
     /// The next check only probes, so that no repair delays the end of a loss.
     bool needs_probe = false;
@@ -58,6 +59,8 @@ class Reconciler {
     bool limits_sequence = false;  ///< False while it is only part of a scrub.
     bool was_unchecked = false;
     bool is_probe = false;
+    Time repair_end = kNever;  ///< From then on, its repair yields to any loss.
+    bool has_yielded = false;
     std::set<BatchKey> superseded;  ///< Named by entries that the inventory has not read.
     std::optional<uint64_t> term;   ///< In which it began a relocation.
     Backlog result;
@@ -70,6 +73,8 @@ class Reconciler {
   void start_check(uint64_t file_index, bool limits_sequence);
   void apply_inventory(Inventory& inventory);
   void remove_batches(std::set<BatchKey> keys);
+  /// Returns true once `check_` has nothing left to wait for.
+  bool advance_check(Time now);
   void finish_check(Time now);
   Time start_next_check(Time now);
 

@@ -16,6 +16,10 @@ class Relocator {
 
   Relocator(Context& context, BatchReader& reader) : context_(context), reader_(reader) {}
 
+  /// Ends the group with the batches that it has read so far.
+  void shorten_group() {
+    if (group_) group_->waiting.clear();
+  }
   bool is_active() const { return group_.has_value(); }
   /// Starts to relocate some of `keys`, unless no other domain is writable. `keys` must be
   /// placed on this node and `old_node` as of Context::get_pruning_ledger. The ledger shows the
