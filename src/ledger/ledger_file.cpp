@@ -202,7 +202,8 @@ std::string get_ledger_file_path(uint64_t file_index) {
 std::optional<uint64_t> parse_ledger_file_name(std::string_view name) {
   uint64_t file_index = 0;
   std::from_chars(name.data(), name.data() + name.size(), file_index);
-  if (fmt::format("{:09}.tvl", file_index) != name) return std::nullopt;
+  if (fmt::format("{:09}.tvl", file_index) != name || file_index == kLockoutFileIndex)
+    return std::nullopt;
   return file_index;
 }
 

@@ -15,6 +15,8 @@ inline constexpr RecordFormat kLedgerEntryFormat{0x4c564c54, 1};    // "TLVL"
 inline constexpr uint64_t kLedgerFileEntries = 1024;
 inline constexpr uint64_t kLedgerDirectoryFiles = 1000;
 inline constexpr const char* kLedgerDirectory = "ledger";
+/// The path of this file may be a directory; see `lock_out_first_release`. It is no ledger file.
+inline constexpr uint64_t kLockoutFileIndex = 999'999'999;
 
 struct StorageNodeSummary {
   bool down = false;

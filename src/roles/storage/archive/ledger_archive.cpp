@@ -57,6 +57,15 @@ bool begins_with_unknown_version(ByteView input) {
           (Decoder(*body).read(version) && !is_known_ledger_version(version)));
 }
 
+/// A build of commit cbf6d5c reads no label, and truncates the last file that begins with an entry
+/// of version 1 or 2 before the first newer one. It changes nothing if it cannot open a later file.
+void lock_out_first_release(FileSystem& disk, uint64_t file_index, ByteView contents) {
+  const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
+  uint16_t version = 0;
+  if (file && !file->entries.empty() && Decoder(file->entries[0]).read(version) && version <= 2)
+    disk.create_directories(get_ledger_file_path(kLockoutFileIndex));
+}
+
 /// With `rewrite`, the file is written anew. Without, what the page cache holds of it is dropped.
 /// With `quarantines`, an unreadable file is moved away.
 LastFile find_last_file(FileSystem& disk, bool rewrite, bool quarantines) {
@@ -109,6 +118,9 @@ LastFile recover_archive(FileSystem& disk, bool quarantines) {
   const QuarantineCheck check = restore_quarantined_ledger_files(disk, summarize_archive(last));
   if (check.restored_sequence > 0) last = recover_last_file(disk, /*quarantines=*/false);
   last.has_unread_quarantine = check.has_failed;
+  const uint64_t first_file = summarize_archive(last).retention.get_first_kept_file();
+  try_logged_operation(
+      [&] { lock_out_first_release(disk, first_file, read_ledger_file(disk, first_file)); });
   return last;
 }
 
@@ -292,6 +304,7 @@ void LedgerArchive::write_entries(Time now) {
   queue_.submit(
       [=, restored = find_restoration(entry_count)](FileSystem& disk) {
         if (restored) keep_unrecorded_batches(disk, *restored);
+        if (offset == 0) lock_out_first_release(disk, file_index, *data);
         if (offset == 0) return replace_ledger_file(disk, file_index, *data);
         const auto file = disk.open_file(get_ledger_file_path(file_index), OpenMode::kExisting);
         file->write(offset, *data);
