@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <map>
+#include <regex>
 
 #include "base/system.h"
 #include "base/types.h"
@@ -27,6 +28,18 @@ std::map<std::string, Subcommand>& get_subcommands() {
   return subcommands;
 }
 
+/// A URL is also a valid relative path, which would be created below the working directory.
+void refuse_urls_as_paths(CLI::App& parser) {
+  const auto check_path = [](const std::string& text) -> std::string {
+    if (!std::regex_search(text, std::regex("^[A-Za-z][A-Za-z0-9+.-]*://"))) return {};
+    return text + " is a URL, but only paths are supported; mount that storage and give its path";
+  };
+  for (const char* name :
+       {"directory", "destination", "--destination", "--to", "--data", "--report", "--output"}) {
+    if (CLI::Option* option = parser.get_option_no_throw(name)) option->check(check_path);
+  }
+}
+
 int parse_and_run(int argc, char** argv) {
   CLI::App parser("Talvik event builder and filter farm", "talvik");
   parser.set_version_flag("--version", fmt::format("{} (commit {})", get_version(), get_commit()));
@@ -36,6 +49,7 @@ int parse_and_run(int argc, char** argv) {
     CLI::App* subparser = parser.add_subcommand(name, subcommand.description);
     if (subcommand.description.empty()) subparser->group("");
     actions[subparser] = subcommand.definition(*subparser);
+    refuse_urls_as_paths(*subparser);
   }
   try {
     parser.parse(argc, argv);
