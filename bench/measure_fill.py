@@ -60,7 +60,8 @@ def take_run(arguments: list[str], directory: Path) -> tuple[dict[str, Any], boo
     """Returns the report, and whether the transfer completed."""
     data, report_path = directory / "data", directory / "report.json"
     transfer = [str(BINARY), "transfer", str(directory / "destination"), "--prune", "--redundant"]
-    (directory / "destination").mkdir()
+    subprocess.run([BINARY, "format", "--destination", directory / "destination"], check=True,
+                   stdout=subprocess.DEVNULL)
     with subprocess.Popen([BINARY, "run", *arguments, "--data", data, "--report", report_path],
                           stdout=subprocess.DEVNULL) as launcher:
         while launcher.poll() is None and not (data / "cluster.toml").exists():

@@ -60,6 +60,8 @@ class Soak:
         self.destination = directory / "destination"
         self.log_path = directory / "transfer.log"
         with self.log_path.open("w") as log:
+            subprocess.run([binary, "format", "--destination", self.destination], check=True,
+                           stdout=log)
             self.transfer = subprocess.Popen(
                 [binary, "transfer", self.destination, "--config", config, "--follow", "--prune",
                  "--redundant", "--retire", "--allow-removed-files"], stdout=log, stderr=log)

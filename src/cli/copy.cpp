@@ -21,10 +21,12 @@ struct Arguments {
 };
 
 /// `files` are the stamps of the copy from before its audit.
-void prune_run(const Arguments& arguments, const std::vector<FileStamp>& files) {
+void prune_run(const Arguments& arguments, const Destination& parent,
+               const std::vector<FileStamp>& files) {
   ControlClient client(load_config(arguments.run.data.cluster_file));
   const auto commands = create_prune_commands(arguments.destination, arguments.run.get_run());
   const auto check_receipt = [&]() -> std::optional<Time> {
+    parent.check_identity();
     if (!std::ranges::all_of(files, &FileStamp::is_current)) return std::nullopt;
     return get_monotonic_time() + kReceiptLifetime;
   };
@@ -41,6 +43,7 @@ void prune_run(const Arguments& arguments, const std::vector<FileStamp>& files) 
 }
 
 int copy_run(const Arguments& arguments) {
+  std::optional<Destination> parent;
   if (arguments.prune) {
     const auto directories = list_cluster_directories(load_config(arguments.run.data.cluster_file));
     std::vector<std::filesystem::path> paths = {arguments.destination};
@@ -51,10 +54,8 @@ int copy_run(const Arguments& arguments) {
       if (entry.is_symlink()) paths.push_back(entry.path());
     }
     check_durable_destinations(paths, directories);
-    const std::string mismatch = find_absent_destination(
-        arguments.destination, Ledger(arguments.run.open_source()).get_summary().destinations,
-        /*checks_ancestors=*/true);
-    if (!mismatch.empty()) throw std::runtime_error(mismatch + ", or copy to another path");
+    parent = open_parent_destination(
+        arguments.destination, Ledger(arguments.run.open_source()).get_summary().destinations);
   }
   std::vector<FileStamp> files;
   const nlohmann::json report =
@@ -66,7 +67,7 @@ int copy_run(const Arguments& arguments) {
         fmt::format("the copy in {} fails the audit, so nothing is pruned; remove it to try again",
                     arguments.destination.string()));
   }
-  if (arguments.prune) prune_run(arguments, files);
+  if (parent) prune_run(arguments, *parent, files);
   return 0;
 }
 
@@ -76,7 +77,10 @@ SubcommandAction define_copy(CLI::App& parser) {
   parser
       .add_option("--to", arguments->destination, "A new directory, or an earlier copy of the run")
       ->required();
-  parser.add_flag("--prune", arguments->prune, "Then delete the run's events from the cluster")
+  parser
+      .add_flag(
+          "--prune", arguments->prune,
+          "Then delete the run's events from the cluster. The parent of --to must be formatted")
       ->needs("--config");
   add_lost_trigger_option(parser, arguments->allow_lost_trigger_record);
   return [arguments] { return copy_run(*arguments); };

@@ -4,6 +4,7 @@
 #include "cli/subcommand.h"
 #include "config/copied_directory.h"
 #include "config/disk_label.h"
+#include "offline/transfer/destination.h"
 #include "transport/local_address.h"
 
 namespace talvik {
@@ -13,6 +14,7 @@ struct FormatOptions {
   ClusterOptions cluster;
   std::vector<std::string> selectors;
   bool renews = false;
+  std::vector<std::filesystem::path> destinations;
 };
 
 /// Returns the nodes of this machine that `selectors` name, and that have a disk.
@@ -36,13 +38,22 @@ std::vector<NodeId> select_local_disks(const Config& config,
 }
 
 int format_nodes(const FormatOptions& options) {
-  if (options.selectors.empty()) throw InputError("name the nodes to format, such as storage:1");
+  if (options.selectors.empty())
+    throw InputError("name the nodes to format, such as storage:1, or a --destination");
   const Config config = options.cluster.load_cluster();
   check_original_directory(options.cluster.get_data_directory(), config);
   for (const NodeId node : select_local_disks(config, options.selectors)) {
     const bool is_new = format_disk(config, node, options.renews);
     fmt::print("{} {} for {}\n", config.nodes.at(node).data_directory.string(),
                is_new ? "is now formatted" : "was already formatted", format_node_id(node));
+  }
+  return 0;
+}
+
+int format_destinations(const std::vector<std::filesystem::path>& paths) {
+  for (const std::filesystem::path& path : paths) {
+    fmt::print("{} is formatted as the destination {}\n", path.string(),
+               format_destination_id(format_destination(path).id));
   }
   return 0;
 }
@@ -54,11 +65,18 @@ SubcommandAction define_format(CLI::App& parser) {
   options->cluster.add_to(parser);
   parser.add_flag("--renew", options->renews,
                   "Give a formatted directory a new disk id, and keep its files");
-  return [options] { return format_nodes(*options); };
+  parser
+      .add_option("--destination", options->destinations,
+                  "Instead, directories to which `transfer` and `copy` may prune")
+      ->excludes("nodes", "--renew");
+  return [options] {
+    return options->destinations.empty() ? format_nodes(*options)
+                                         : format_destinations(options->destinations);
+  };
 }
 
 const bool kRegistered = register_subcommand(
-    "format", "Declare a directory as a node's new disk, which replaces its previous one",
+    "format", "Declare a directory as a node's new disk, or as a destination for pruning",
     define_format);
 
 }  // namespace

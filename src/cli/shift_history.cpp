@@ -5,6 +5,7 @@
 
 #include "cli/cluster_query.h"
 #include "cli/subcommand.h"
+#include "offline/reader/transferred/run_directory.h"
 #include "offline/reader/transferred/transferred_run.h"
 #include "offline/scan/data_source.h"
 #include "service/control/text_output.h"
@@ -67,7 +68,12 @@ int print_pages(const HistoryOptions& options, const char* path, const char* key
     set_parameter("first_run", first_run);
     set_parameter("last_run", last_run);
   }
-  const std::filesystem::path& directory = options.cluster.get_data_directory();
+  std::filesystem::path directory = options.cluster.get_data_directory();
+  // A run's records are copied before the ledger has the losses that its stream files list.
+  if (path == std::string_view(kGoodBlocksPath) && find_copied_run(directory)) {
+    const RunDirectory run(std::filesystem::canonical(directory).parent_path());
+    if (run.read_identity()) directory = run.get_path();
+  }
   std::optional<ClusterQuery> cluster;
   const std::optional<RunNumber> only_run = find_copied_run(directory);
   if (only_run) {
@@ -77,6 +83,9 @@ int print_pages(const HistoryOptions& options, const char* path, const char* key
     set_parameter("last_run", *only_run);
   } else if (directory.empty() || list_transferred_runs(directory).empty()) {
     cluster.emplace(options.cluster);
+  } else {
+    for (const std::string& warning : describe_absent_runs(directory, {first_run, last_run + 1ULL}))
+      fmt::print(stderr, "talvik: warning: {}\n", warning);
   }
   const auto fetch_page = [&] {
     if (!cluster && !only_run) return answer_transferred_query(directory, path, parameters);

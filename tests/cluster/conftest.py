@@ -7,6 +7,7 @@ import pytest
 from detector_support import build_directory, detector  # noqa: F401
 from harness import BINARY, Cluster
 from kernel_features import require_network_features
+from transfer_support import format_destinations
 
 
 class FeatureCheckedCluster(Cluster):
@@ -53,6 +54,7 @@ def start_transfer(cluster, tmp_path):
     processes = []
 
     def start_process(*arguments, follow=True):
+        format_destinations(cluster, *arguments)
         with (tmp_path / f"transfer-{len(processes)}.txt").open("w") as output:
             processes.append(subprocess.Popen(
                 [BINARY, "transfer", *(["--follow"] if follow else []),

@@ -190,6 +190,7 @@ def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
     cluster.control("start")
     cluster.wait_for_events()
     remote = ["--config", cluster.config_path, "--run", 1]
+    cluster.call("format", "--destination", tmp_path)
     copy = ["copy", *remote, "--prune", "--to"]
     assert "is not stopped" in cluster.call(*copy, tmp_path / "early", check=False).stderr
     cluster.control("stop")

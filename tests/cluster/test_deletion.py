@@ -68,6 +68,7 @@ def test_give_a_run_directory_to_one_of_two_clusters(create_cluster, tmp_path):
         cluster.up({"cluster.managers": 1})
         take_run(cluster, 100)
     destination = tmp_path / "tier-0"
+    cluster.call("format", "--destination", destination)
     # Slow renames let both look at the directory before either has claimed it.
     processes = [subprocess.Popen(
         ["strace", "-o", "/dev/null", "-e", "inject=/^rename:delay_enter=400ms", BINARY,
@@ -95,7 +96,8 @@ def test_prune_nothing_after_a_restart_without_the_volume(cluster, mount, start_
     transfer = start_transfer(destination, *options)
     (tmp_path / "alias").symlink_to(destination)
     for path in (f"{destination}/", tmp_path / "alias", tmp_path / "path-on-another-host"):
-        result = call_transfer(cluster, path, *options, check=False)
+        result = cluster.call("transfer", path, "--config", cluster.config_path, *options,
+                              check=False)
         assert result.returncode == 1 and "is mounted" in result.stderr
     wait_until(lambda: "is mounted" in (tmp_path / "transfer-1.txt").read_text())
     assert count_pruned_blocks(cluster) == pruned_count and not list(destination.iterdir())
@@ -159,6 +161,7 @@ def test_retire_a_run_with_a_damaged_or_removed_stream_file_only_with_the_option
 def test_prune_nothing_if_close_reports_an_error(cluster, tmp_path):
     cluster.up()
     take_run(cluster, 100)
+    cluster.call("format", "--destination", tmp_path, tmp_path / "tier-0")
     transfer = ["transfer", tmp_path / "tier-0", *PRUNE]
     for suffix, arguments in [
             (".tvx", transfer), ("block-000000.json", transfer),
@@ -261,6 +264,7 @@ def test_lose_nothing_in_a_crash_before_any_step(cluster, tmp_path, tool):
     for run in itertools.count(1):
         take_short_run(cluster)
         destination = tmp_path / f"destination-{run}"
+        cluster.call("format", "--destination", destination if tool == "transfer" else tmp_path)
         arguments = {"transfer": [tool, destination, "--run", run, *PRUNE, "--retire"],
                      "copy": [tool, "--to", destination, "--run", run, "--prune"]}[tool]
         result = call_with_fault(cluster, arguments, TALVIK_TEST_CRASH_STEP=str(run))

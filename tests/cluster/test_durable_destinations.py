@@ -10,7 +10,8 @@ from transfer_support import read_summary, take_run
 
 def call_with_mounts(cluster, directory, mounts, *arguments):
     """Runs talvik in `directory`, in a mount namespace, after the shell commands `mounts`."""
-    prefix = ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
+    commands = [*mounts, f"'{BINARY}' format --destination tier-0 first second", 'exec "$@"']
+    prefix = ["unshare", "--mount", "sh", "-c", " && ".join(commands), "sh"]
     if subprocess.run([*prefix, "true"], cwd=directory).returncode != 0:
         pytest.skip("this user cannot create these mounts")
     return subprocess.run(

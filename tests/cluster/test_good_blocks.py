@@ -90,6 +90,7 @@ def test_omit_blocks_that_were_pruned_without_lost_events(cluster, tmp_path):
         if int(path.name.split("-")[0]) < 100:
             path.unlink()
     destination = tmp_path / "tier-0"
+    cluster.call("format", "--destination", destination)
     for options in (["--allow-lost-events"], ["--retire"]):
         cluster.call("transfer", destination, "--config", cluster.config_path, "--run", 1,
                      "--prune", "--redundant", *options)
@@ -129,6 +130,7 @@ def test_omit_good_block_with_lost_events_before_pruning(
     call_transfer(cluster, tmp_path / "tier-0", "--run", 1, "--allow-lost-events")
     expected = list_good_blocks(cluster, tmp_path / "tier-0")
     assert expected != intact_blocks
+    assert list_good_blocks(cluster, tmp_path / "tier-0/run-000001/records") == expected
     assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
     call_transfer(cluster, tmp_path / "complete")  # It reads no event from the cluster.
     assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected

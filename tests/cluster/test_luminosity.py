@@ -138,6 +138,7 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
     volumes = [tmp_path / "first", tmp_path / "second"]
     prefix = prepare_file_systems(volumes)
     destinations = [volume / "tier-0" for volume in volumes]
+    run_command(*prefix, BINARY, "format", "--destination", *destinations)
     run_command(*prefix, BINARY, "transfer", *destinations, "--config", cluster.config_path,
                 "--run", 1, "--prune", "--allow-lost-trigger-record",
                 *([] if prefix else ["--redundant"]))

@@ -60,6 +60,7 @@ def test_excuse_exactly_the_blocks_of_a_copy_or_force(cluster, tmp_path, is_prun
     if is_pruned_elsewhere:
         assert post_command(cluster, command="prune", run=1, force=True) == 200
     else:
+        cluster.call("format", "--destination", tmp_path)
         cluster.call("copy", "--config", cluster.config_path, "--run", 1, "--prune",
                      "--to", tmp_path / "copy")
     take_run(cluster, 100)

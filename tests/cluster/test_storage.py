@@ -136,6 +136,7 @@ def test_free_the_space_of_a_pruned_run_on_full_disks(cluster):
     cluster.wait_for_status(lambda status: status["run"] == 2 and all(
         node["up"] and not node["free_bytes"] for node in status["storage_nodes"]))
     assert list(cluster.data_directory.glob("storage-*/events/run-000001/*"))
+    cluster.call("format", "--destination", cluster.directory)
     cluster.call("copy", "--config", cluster.config_path, "--run", 1, "--prune",
                  "--to", cluster.directory / "copy")
     wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/run-000001")))

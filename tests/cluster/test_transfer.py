@@ -157,6 +157,7 @@ def test_keep_only_products_or_some_sources_and_replay_prescales(cluster, start_
         assert file["products/data"][:11].tobytes() == (99).to_bytes(8, "little") + b"xxx"
 
     remote = ["--config", cluster.config_path, "--run", 1]
+    cluster.call("format", "--destination", destination)
     prune = ["transfer", destination, *remote, "--prune", "--redundant"]
     refused = cluster.call(*prune, check=False)
     assert refused.returncode == 1 and "--drop-raw-data" in refused.stderr
@@ -168,6 +169,7 @@ def test_prune_nothing_while_the_destination_cannot_be_written(cluster, tmp_path
     cluster.up()
     take_run(cluster)
     remote = ["--config", cluster.config_path, "--run", 1]
+    cluster.call("format", "--destination", tmp_path / "tier-0")
     prune = ["transfer", tmp_path / "tier-0", *remote, "--prune", "--redundant"]
     # The child inherits that Python ignores SIGXFSZ.
     result = cluster.call(*prune, check=False, restore_signals=False,
@@ -220,6 +222,7 @@ def test_prune_nothing_while_the_destination_is_absent(cluster, start_transfer, 
         cluster.call("audit", tmp_path / "volume", "--run", run)
     cluster.call("runs", "--config", cluster.config_path)  # Waits until the pruning is archived.
 
+    cluster.call("format", "--destination", tmp_path / "later")
     # The log must not claim that a later destination has the events.
     transfer = ["transfer", tmp_path / "later", "--config", cluster.config_path,
                 "--prune", "--redundant", "--retire"]
@@ -266,6 +269,7 @@ def test_follow_added_and_retired_storage_nodes(cluster, start_transfer, tmp_pat
     take_run(cluster)
     for directory in cluster.data_directory.glob("storage-*/events/run-000002"):
         shutil.rmtree(directory)
+    cluster.call("format", "--destination", tmp_path / "lossy")
     lossy = ["transfer", tmp_path / "lossy", "--allow-lost-events", "--prune", "--redundant"]
     output = cluster.call(*lossy, "--run", 2, "--jobs", 64, "--config", cluster.config_path).stdout
     assert "run=2 is pruned\n" in output
@@ -286,6 +290,7 @@ def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):
     remote = ["--config", cluster.config_path]
     expected = read_report(cluster, "summary", *remote)
     destination = tmp_path / "tier-0"
+    cluster.call("format", "--destination", destination)
     cluster.call("transfer", destination, "--data", cluster.data_directory,
                  "--prune", "--redundant", "--retire")
     wait_until(lambda: not list(cluster.data_directory.glob("storage-*/ledger/*/000000000.tvl"))
@@ -298,7 +303,7 @@ def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):
     # A new outcome log and an empty storage disk need none of the deleted files.
     members = sorted(cluster.data_directory.glob("etcd-*"))
     subprocess.run(["rm", "-r", *members, cluster.data_directory / "storage-0"], check=True)
-    cluster.call("restore-log", cluster.data_directory, "--to", *members)
+    cluster.call("restore-log", cluster.data_directory, "--to", *members, "--give-up", "storage:0")
     cluster.run(SETTINGS)
     cluster.audit()
     runs = read_report(cluster, "summary", cluster.data_directory)["runs"]

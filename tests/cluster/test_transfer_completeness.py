@@ -127,7 +127,7 @@ def test_audit_retired_runs_at_their_destination(cluster, tmp_path):
     assert result.returncode == 1 and "run-000001-block-000000-physics.tvx" in result.stdout
     shutil.rmtree(destination / "run-000001")
     assert cluster.call(*audit, check=False).returncode == 1
-    assert "the runs 1 to 1 were pruned to" in cluster.call("audit", destination).stdout
+    assert "the runs 1 to 1 are missing at" in cluster.call("audit", destination).stdout
 
 
 def test_fail_the_audit_of_a_run_without_its_identity(cluster, tmp_path):
@@ -142,6 +142,7 @@ def test_fail_the_audit_of_a_run_without_its_identity(cluster, tmp_path):
 
 def test_copy_two_runs_to_the_same_path(cluster, tmp_path):
     cluster.up(SINGLE_MANAGER)
+    cluster.call("format", "--destination", tmp_path)
     for run in (1, 2):
         take_run(cluster, 100)
         cluster.call("copy", "--config", cluster.config_path, "--run", run, "--prune",
@@ -167,7 +168,7 @@ def test_prune_nothing_into_the_mount_point_of_a_destination(cluster, tmp_path, 
     assert result.returncode == 1 and "is mounted" in result.stderr
     assert not list(volume.iterdir()) and not read_summary(cluster, 2)["pruned"]
     disk.replace(volume)
-    cluster.call(*arguments[:-1], volume / "other")
+    cluster.call(*arguments[:-1], volume / ("other" if command == "copy" else ""))
     assert read_summary(cluster, 2)["pruned"]
 
 

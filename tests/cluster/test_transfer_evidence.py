@@ -18,6 +18,7 @@ def test_list_no_staged_event_as_lost(cluster, tmp_path):
     # The nodes do not publish files that they have not staged themselves.
     for index, path in enumerate(list(cluster.data_directory.glob("storage-*/events/*/*.tve"))):
         path.rename(path.parents[2] / "staging" / f"{index:016x}.tvs")
+    cluster.call("format", "--destination", tmp_path / "tier-0")
     result = cluster.call("transfer", tmp_path / "tier-0", "--allow-lost-events", "--prune",
                           "--redundant", "--run", 1, "--jobs", 64, "--config", cluster.config_path,
                           check=False)
@@ -42,6 +43,7 @@ def disk_image(request, tmp_path):
 def test_prune_no_mapped_file_without_direct_io(cluster, disk_image, tmp_path):
     cluster.up(SETTINGS)
     take_run(cluster, 50)
+    cluster.call("format", "--destination", tmp_path / "volume/tier-0")
     transfer = ["transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path]
     cluster.call(*transfer)
     path = max(tmp_path.glob("volume/tier-0/**/*-block-000000-*.tvx"), key=os.path.getsize)
@@ -58,6 +60,7 @@ def test_prune_no_mapped_file_without_direct_io(cluster, disk_image, tmp_path):
 def test_prune_nothing_to_a_deleted_disk_image(cluster, disk_image, tmp_path):
     cluster.up(SETTINGS)
     take_run(cluster, 50)
+    cluster.call("format", "--destination", tmp_path / "volume/tier-0")
     disk_image.unlink()
     result = cluster.call("transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path,
                           "--prune", "--redundant", check=False)
@@ -70,6 +73,7 @@ def test_detect_damage_below_mapped_pages(cluster, disk_image, tmp_path, pattern
     cluster.up({**SETTINGS, "selection.path": [{"name": "jet", "streams": ["physics"]}],
                 "trigger.luminosity_block": "60s"})
     take_run(cluster)
+    cluster.call("format", "--destination", tmp_path / "volume/tier-0")
     transfer = ["transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path]
     cluster.call(*transfer)
     path = max(tmp_path.glob(f"volume/tier-0/run-000001/{pattern}"), key=os.path.getsize)
@@ -87,6 +91,7 @@ def test_detect_damage_below_mapped_pages(cluster, disk_image, tmp_path, pattern
 def test_read_the_records_of_a_pruned_run_from_the_disk(cluster, disk_image, tmp_path):
     cluster.up({**SETTINGS, "trigger.luminosity_block": "60s"})
     take_run(cluster)
+    cluster.call("format", "--destination", tmp_path / "volume/tier-0")
     transfer = ["transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path]
     cluster.call(*transfer, "--prune", "--redundant")
     path = max(tmp_path.glob("volume/tier-0/*/records/trigger-0/*/*"), key=os.path.getsize)

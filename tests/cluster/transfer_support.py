@@ -1,6 +1,7 @@
 """What the tests of `talvik transfer` share."""
 
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -26,7 +27,20 @@ def take_run(cluster, event_count=300):
     stop_run(cluster)
 
 
+def format_destinations(cluster, *arguments):
+    """Formats each Path among the `arguments` of a transfer that prunes, as its operator would:
+    before its first use, and with --new-destination. Returns `arguments`."""
+    formatted_paths = vars(cluster).setdefault("formatted_destinations", set())
+    for path in itertools.takewhile(lambda argument: isinstance(argument, Path), arguments):
+        if "--prune" in arguments and ("--new-destination" in arguments
+                                       or path not in formatted_paths):
+            cluster.call("format", "--destination", path)
+            formatted_paths.add(path)
+    return arguments
+
+
 def call_transfer(cluster, *arguments, **options):
+    format_destinations(cluster, *arguments)
     return cluster.call("transfer", "--config", cluster.config_path, *arguments, **options)
 
 

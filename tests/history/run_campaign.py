@@ -82,6 +82,9 @@ def wait_for_nodes(launcher, directory):
 
 
 def start_transfers(stack, prefix, scenario, directory):
+    if scenario.get("transfer", {}).get("process_count", 0):
+        subprocess.run([TALVIK, "format", "--destination", directory / "destination"], check=True,
+                       stdout=subprocess.DEVNULL)
     if scenario.get("transfer", {}).get("has_outages"):
         stack.enter_context(interrupt_destination(directory / "destination", scenario["seed"]))
     for _ in range(scenario.get("transfer", {}).get("process_count", 0)):

@@ -226,41 +226,6 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber run
   ReportBuilder(source, options, parts).add_runs();
 }
 
-/// Returns the set of the runs that `ledger` has pruned to `destination`.
-std::vector<EventInterval> find_received_runs(const LedgerSummary& ledger,
-                                              const std::filesystem::path& destination) {
-  const std::optional<DestinationId> id = read_destination_id(destination);
-  const auto* recorded = id ? ledger.destinations.find_by_id(*id) : nullptr;
-  return recorded == nullptr ? std::vector<EventInterval>{} : recorded->runs;
-}
-
-/// Warns of each run that is not in `runs`, although the records of the last of them say that it
-/// was pruned to `destination`.
-void report_removed_runs(const std::filesystem::path& destination, const std::set<RunNumber>& runs,
-                         Findings& findings) {
-  for (auto last_run = runs.rbegin(); last_run != runs.rend(); ++last_run) {
-    std::vector<EventInterval> received_runs;
-    try {
-      const Ledger ledger(open_data_directory(get_transferred_records(destination, *last_run)));
-      received_runs = find_received_runs(ledger.get_summary(), destination);
-    } catch (const std::runtime_error&) {
-      continue;  // The audit of that run has reported its records.
-    }
-    for (auto [first, end] : received_runs) {
-      while (first < std::min<uint64_t>(end, *last_run)) {
-        const uint64_t next_run = std::min<uint64_t>(*runs.lower_bound(first), end);
-        if (next_run > first) {
-          findings.warnings.add_error(
-              "the runs {} to {} were pruned to {}, and are no longer there", first, next_run - 1,
-              destination.string());
-        }
-        first = next_run + 1;
-      }
-    }
-    return;
-  }
-}
-
 void ReportBuilder::audit_retired_runs(const std::filesystem::path& destination) {
   const LedgerSummary& summary = ledger_.get_summary();
   const std::vector<EventInterval> received_runs = find_received_runs(summary, destination);
@@ -443,7 +408,10 @@ json create_destination_report(const std::filesystem::path& destination,
                                       RunDirectory(destination, run).get_identity_path().string());
     }
   }
-  if (options.audit && options.runs.empty()) report_removed_runs(destination, runs, parts.findings);
+  if (options.audit && options.runs.empty()) {
+    for (const std::string& warning : describe_absent_runs(destination))
+      parts.findings.warnings.add_error("{}", warning);
+  }
   return format_report(std::move(parts), options.audit);
 }
 

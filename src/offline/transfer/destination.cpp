@@ -15,6 +15,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kContinuationPrefix = ".talvik-continued-";
 constexpr const char* kRemovedRunsDirectory = ".talvik-removed-runs";
+/// Holds one of the two texts below. An earlier release did not write it.
+constexpr const char* kPruningFile = ".talvik-destination.pruning";
+constexpr std::string_view kPruningAllowed = "allowed\n";
+constexpr std::string_view kPruningRefused = "refused\n";
 
 std::vector<std::string> list_path_spellings(const fs::path& path) {
   std::vector<std::string> spellings;
@@ -33,6 +37,42 @@ std::string describe_mismatch(const fs::path& path, DestinationId expected_id) {
                      (path / kDestinationIdentityFile).string(),
                      id ? "has the identity " + format_destination_id(*id) : "has disappeared",
                      format_destination_id(expected_id));
+}
+
+/// Throws std::runtime_error if `path` lacks the identity that `recorded` has for it.
+void check_recorded_identity(const fs::path& path, const DestinationTable& recorded,
+                             const char* advice) {
+  for (const std::string& spelling : list_path_spellings(path)) {
+    const DestinationTable::Destination* known = recorded.find_by_path(spelling);
+    const std::string mismatch = known != nullptr ? describe_mismatch(spelling, known->id) : "";
+    if (!mismatch.empty()) throw std::runtime_error(mismatch + advice);
+  }
+}
+
+/// Returns `std::nullopt` unless `path` is formatted, or an earlier release has recorded it.
+std::optional<Destination> find_formatted(const fs::path& path, const DestinationTable& recorded) {
+  const std::optional<DestinationId> id = read_destination_id(path);
+  if (!id) return std::nullopt;
+  const std::optional<std::string> text = read_file_if_exists(path / kPruningFile);
+  if (text ? text != kPruningAllowed : recorded.find_by_id(*id) == nullptr) return std::nullopt;
+  const Destination destination{path, *id};
+  destination.check_identity();  // Both files must be of one disk.
+  return destination;
+}
+
+Destination open_formatted(const fs::path& path, const DestinationTable& recorded) {
+  if (const auto destination = find_formatted(path, recorded)) return *destination;
+  throw std::runtime_error(
+      fmt::format("pruning needs a formatted destination, but {0} is none; check that its disk is "
+                  "mounted, and if that disk is new, run `talvik format --destination {0}`",
+                  path.string()));
+}
+
+/// The directory may be an empty mount point, so its identity must never permit pruning.
+Destination open_or_create(const fs::path& path, const DestinationTable& recorded) {
+  if (const auto destination = find_formatted(path, recorded)) return *destination;
+  claim_file(path / kPruningFile, kPruningRefused);
+  return create_destination(path);
 }
 
 /// True if `other` is also reachable within the mount of `destination`.
@@ -63,7 +103,7 @@ void check_two_file_systems(const std::vector<Destination>& destinations) {
   }
   throw InputError(fmt::format(
       "--prune needs two destinations in different file systems, or --redundant, but {} and {} are "
-      "mounts of one. If one is a copy of the other, remove its {}*",
+      "mounts of one. If one is a copy of the other, remove its {}* and format it",
       destinations.front().path.string(), destinations.back().path.string(),
       kDestinationIdentityFile));
 }
@@ -166,32 +206,34 @@ Destination create_destination(const fs::path& path) {
   return {path, *id};
 }
 
-std::string find_absent_destination(const fs::path& path, const DestinationTable& recorded,
-                                    bool checks_ancestors) {
-  for (fs::path directory : list_path_spellings(path)) {
-    while (checks_ancestors && directory.has_relative_path() &&
-           recorded.find_by_path(directory) == nullptr) {
-      directory = directory.parent_path();
-    }
-    const DestinationTable::Destination* known = recorded.find_by_path(directory);
-    if (known == nullptr) continue;
-    if (std::string mismatch = describe_mismatch(directory, known->id); !mismatch.empty())
-      return mismatch;
-  }
-  return {};
+Destination format_destination(const fs::path& path) {
+  const Destination destination = create_destination(path);
+  replace_file(path / kPruningFile, kPruningAllowed);
+  return destination;
+}
+
+Destination open_parent_destination(const fs::path& path, const DestinationTable& recorded) {
+  const fs::path parent = fs::path(list_path_spellings(path).back()).parent_path();
+  check_recorded_identity(parent, recorded, ", or copy to another path");
+  const std::optional<Destination> destination = find_formatted(parent, recorded);
+  if (destination && count_file_systems({parent, path}) == 1) return *destination;
+  throw std::runtime_error(fmt::format(
+      "pruning needs a subdirectory of a formatted destination, but {} is none; check that its "
+      "disk is mounted, and if that disk is new, run `talvik format --destination MOUNT_POINT`",
+      path.string()));
 }
 
 std::vector<Destination> open_destinations(const TransferOptions& options,
                                            const DestinationTable& recorded) {
   for (const fs::path& path : options.destinations) {
-    if (options.is_new_destination) break;
-    const std::string mismatch = find_absent_destination(path, recorded, options.prune);
-    if (!mismatch.empty()) throw std::runtime_error(mismatch + kNewDestinationAdvice);
+    if (!options.is_new_destination) check_recorded_identity(path, recorded, kNewDestinationAdvice);
   }
+  std::vector<Destination> destinations;
+  destinations.reserve(options.destinations.size());
+  for (const fs::path& path : options.destinations)
+    destinations.push_back((options.prune ? open_formatted : open_or_create)(path, recorded));
   // After the identities, because the rules say nothing about an empty mount point.
   if (options.prune) check_pruning_rules(options);
-  std::vector<Destination> destinations(options.destinations.size());
-  std::ranges::transform(options.destinations, destinations.begin(), create_destination);
   if (options.prune && !options.is_redundant) check_two_file_systems(destinations);
   return destinations;
 }
@@ -213,6 +255,8 @@ void ClaimedDirectory::claim_directory(uint32_t first_block) const {
   destination_.check_identity();
   claim_file(get_identity_path(),
              format_run_identity({identity_.run, identity_.run_id, first_block}));
+  const fs::path listing = destination_.path / kClaimedRunsDirectory / get_path().filename();
+  create_subdirectories(destination_.path, listing);
   sync_path(destination_.path);
   check_claim();
 }

@@ -24,17 +24,19 @@ struct Destination {
   Command create_add_command() const;
 };
 
-/// Returns why `path` lacks the identity that `recorded` has for it, or an empty string. With
-/// `checks_ancestors`, the nearest recorded ancestor is checked if `path` is not recorded.
-std::string find_absent_destination(const std::filesystem::path& path,
-                                    const DestinationTable& recorded, bool checks_ancestors);
-
 /// Creates the directory `path` and gives it an identity, unless it has one.
 Destination create_destination(const std::filesystem::path& path);
 
-/// Does that for `options.destinations`. Throws std::runtime_error, and changes nothing, if one of
-/// them lacks the identity that `recorded` has for its path. Then throws InputError if `options`
-/// prunes, and they are not durable, or are not on the two disks that it needs.
+/// Likewise, and permits pruning to it.
+Destination format_destination(const std::filesystem::path& path);
+/// Returns the formatted destination of which `path` is an entry, or throws std::runtime_error.
+Destination open_parent_destination(const std::filesystem::path& path,
+                                    const DestinationTable& recorded);
+
+/// Throws std::runtime_error, and changes nothing, if one of `options.destinations` lacks the
+/// identity that `recorded` has for its path, or if `options` prunes and one is not formatted. Then
+/// throws InputError if `options` prunes, and they are not durable or not on two disks. Without
+/// pruning, it creates those that do not exist.
 std::vector<Destination> open_destinations(const TransferOptions& options,
                                            const DestinationTable& recorded);
 

@@ -92,19 +92,11 @@ bool is_in_subtrees(const BackingStorage& storage, const std::vector<FileSystemP
 }
 
 void check_durable_destination(const fs::path& destination,
-                               const std::map<fs::path, ResolvedDirectory>& cluster_directories,
-                               const char* fstab_path) {
+                               const std::map<fs::path, ResolvedDirectory>& cluster_directories) {
   const fs::path existing = find_existing_ancestor(destination);
   // This triggers an automount, and sees the root of a chroot, which the mount table lacks.
   struct statfs status {};
   check_system_call(statfs(existing.c_str(), &status) == 0, "statfs " + existing.string());
-  if (const std::optional<fs::path> mount_point =
-          find_absent_fstab_mount(destination, fstab_path)) {
-    throw std::runtime_error(
-        fmt::format("pruning needs a durable copy, but {} places {} on {}, which is not "
-                    "mounted",
-                    fstab_path, destination.string(), mount_point->string()));
-  }
   const MountTable mounts;
   BackingStorage storage = mounts.trace_path(existing);
   if (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC) {
@@ -138,13 +130,11 @@ std::vector<fs::path> list_cluster_directories(const Config& cluster) {
 }
 
 void check_durable_destinations(const std::vector<fs::path>& destinations,
-                                const std::vector<fs::path>& cluster_directories,
-                                const char* fstab_path) {
+                                const std::vector<fs::path>& cluster_directories) {
   std::map<fs::path, ResolvedDirectory> resolved;
   for (const fs::path& directory : cluster_directories)
     resolved[directory] = resolve_cluster_directory(directory);
-  for (const fs::path& destination : destinations)
-    check_durable_destination(destination, resolved, fstab_path);
+  for (const fs::path& destination : destinations) check_durable_destination(destination, resolved);
 }
 
 std::optional<std::string> find_shared_storage(const std::vector<fs::path>& paths) {

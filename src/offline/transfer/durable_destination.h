@@ -6,8 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/expected_mount.h"
-
 namespace talvik {
 
 struct Config;
@@ -17,11 +15,9 @@ std::vector<std::filesystem::path> list_cluster_directories(const Config& cluste
 
 /// Throws InputError if one of `destinations`, which need not exist yet, is in memory or inside one
 /// of `cluster_directories`. Follows symbolic links, bind mounts, overlays and loop devices. A
-/// cluster directory whose disk hangs is compared by its path in the mount table. Throws
-/// std::runtime_error if `fstab_path` places one of them on a mount that is absent.
+/// cluster directory whose disk hangs is compared by its path in the mount table.
 void check_durable_destinations(const std::vector<std::filesystem::path>& destinations,
-                                const std::vector<std::filesystem::path>& cluster_directories,
-                                const char* fstab_path = kFstabPath);
+                                const std::vector<std::filesystem::path>& cluster_directories);
 
 /// Describes a disk or file system that holds all `paths`, which need not exist yet, such as
 /// "disk sda". Returns `std::nullopt` if the kernel shows none.

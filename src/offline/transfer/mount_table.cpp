@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <sstream>
 
-#include "base/expected_mount.h"
 #include "base/paths.h"
 
 namespace talvik {
@@ -36,6 +35,15 @@ std::vector<std::string> split_text(const std::string& text, char separator) {
   std::istringstream stream(text);
   for (std::string field; std::getline(stream, field, separator);) fields.push_back(field);
   return fields;
+}
+
+/// Replaces each backslash and three octal digits by their character.
+std::string unescape_mount_field(std::string text) {
+  for (size_t index = 0; index + 3 < text.size(); ++index) {
+    if (text[index] != '\\' || text.find_first_not_of("01234567", index + 1) < index + 4) continue;
+    text.replace(index, 4, 1, static_cast<char>(std::stoi(text.substr(index + 1, 3), nullptr, 8)));
+  }
+  return text;
 }
 
 /// Adds all of `lower` but its failure units.

@@ -2,6 +2,7 @@
 #include "fixture.h"
 #include "observed_node.h"
 #include "offline/reader/transferred/run_directory.h"
+#include "offline/transfer/destination.h"
 #include "offline/transfer/output_file.h"
 #include "offline/transfer/transfer.h"
 
@@ -48,6 +49,7 @@ class BlockTransferTest : public RecordedRunTest {
 
   bool transfer_and_prune() {
     options_.prune = options_.is_redundant = options_.has_cluster_file = true;
+    format_destination(options_.destinations.front());
     options_.allow_lost_events = true;
     return transfer_runs(source_, options_);
   }
@@ -136,6 +138,7 @@ TEST_F(BlockTransferTest, list_events_as_lost_whose_copies_are_all_damaged) {
 }
 
 TEST_F(BlockTransferTest, change_no_file_of_another_history_of_the_run) {
+  format_destination(options_.destinations.front());
   ASSERT_TRUE(transfer_runs(source_, options_));
   const std::map<fs::path, Bytes> expected = read_destination();
   change_history();

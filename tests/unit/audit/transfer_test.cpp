@@ -51,6 +51,7 @@ for = "4ms")"));
   bool transfer_run() { return transfer_runs(open_data_directory(directory_), options_); }
   bool transfer_and_prune() {
     options_.prune = options_.is_redundant = true;
+    std::ranges::for_each(options_.destinations, format_destination);
     return transfer_run();
   }
   LuminosityBlockPrune get_last_prune() const {
@@ -315,8 +316,9 @@ TEST_F(TransferTest, join_fragments_of_reduced_streams) {
 TEST_F(TransferTest, refuse_to_prune_with_one_file_system) {
   options_.prune = true;
   options_.destinations.push_back(root_ / "second");
+  std::ranges::for_each(options_.destinations, format_destination);
   EXPECT_THAT([&] { transfer_run(); }, ThrowsMessage<InputError>(HasSubstr("--redundant")));
-  EXPECT_FALSE(fs::exists(destination_));
+  EXPECT_FALSE(fs::exists(RunDirectory(destination_, 1).get_path()));
 }
 
 TEST_F(TransferTest, fail_for_requested_run_that_is_pruned_and_not_at_the_destination) {

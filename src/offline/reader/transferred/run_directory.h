@@ -16,6 +16,8 @@ namespace talvik {
 std::string compute_run_id(const RunStart& start);
 
 inline constexpr const char* kDestinationIdentityFile = ".talvik-destination";
+/// In a destination. It has an empty subdirectory for each run that was ever transferred there.
+inline constexpr const char* kClaimedRunsDirectory = ".talvik-runs";
 
 /// Returns `std::nullopt` if the file is missing, or empty as in a release without identities.
 std::optional<DestinationId> read_destination_id(const std::filesystem::path& destination);

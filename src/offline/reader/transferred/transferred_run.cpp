@@ -331,6 +331,54 @@ std::shared_ptr<const RunReader::State> open_transferred_run(const fs::path& pat
   return std::make_shared<const TransferredRun>(path, run);
 }
 
+std::vector<EventInterval> find_received_runs(const LedgerSummary& ledger,
+                                              const fs::path& destination) {
+  const std::optional<DestinationId> id = read_destination_id(destination);
+  const auto* recorded = id ? ledger.destinations.find_by_id(*id) : nullptr;
+  return recorded == nullptr ? std::vector<EventInterval>{} : recorded->runs;
+}
+
+std::vector<std::string> describe_absent_runs(const fs::path& destination,
+                                              EventInterval selected_runs) {
+  if (!fs::is_directory(destination)) return {};
+  std::set<uint64_t> present_runs;
+  for (const auto& runs : {list_run_directories(destination), list_unidentified_runs(destination)})
+    present_runs.insert(runs.begin(), runs.end());
+  // The destination of an earlier release has only the receipts in its latest readable records.
+  std::vector<EventInterval> expected_runs;
+  for (auto run = present_runs.rbegin(); run != present_runs.rend(); ++run) {
+    try {
+      const Ledger ledger(open_data_directory(get_transferred_records(destination, *run)));
+      expected_runs = find_received_runs(ledger.get_summary(), destination);
+      break;
+    } catch (const std::runtime_error&) {
+      continue;  // Whoever reads that run gets the error.
+    }
+  }
+  for (const std::string& name : list_names(destination / kClaimedRunsDirectory)) {
+    if (const std::optional<RunNumber> run = parse_run_directory_name(name))
+      add_intervals(expected_runs, std::array{EventInterval{*run, *run + uint64_t{1}}});
+  }
+  if (present_runs.size() > 1) {
+    add_intervals(expected_runs,
+                  std::array{EventInterval{*present_runs.begin(), *present_runs.rbegin()}});
+  }
+  present_runs.insert(selected_runs.end);
+  std::vector<std::string> warnings;
+  for (const EventInterval runs : expected_runs) {
+    for (uint64_t first = std::max(runs.first, selected_runs.first);
+         first < std::min(runs.end, selected_runs.end);) {
+      const uint64_t end = std::min(*present_runs.lower_bound(first), runs.end);
+      if (end > first) {
+        warnings.push_back(fmt::format("the runs {} to {} are missing at {}", first, end - 1,
+                                       destination.string()));
+      }
+      first = std::max(end, first + 1);
+    }
+  }
+  return warnings;
+}
+
 fs::path get_transferred_records(const fs::path& path, RunNumber run) {
   const std::optional<RunDirectory> directory = find_run_directory(path, run);
   if (directory && directory->read_block_count()) return directory->get_records_path();

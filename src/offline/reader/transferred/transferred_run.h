@@ -21,4 +21,13 @@ std::shared_ptr<const RunReader::State> open_transferred_run(const std::filesyst
 /// InputError unless its transfer to `path` is complete.
 std::filesystem::path get_transferred_records(const std::filesystem::path& path, RunNumber run);
 
+/// Returns the set of the runs that `ledger` has pruned to `destination`.
+std::vector<EventInterval> find_received_runs(const LedgerSummary& ledger,
+                                              const std::filesystem::path& destination);
+
+/// Returns a warning for each range of the runs in `selected_runs` that have no directory in
+/// `destination`, although they were transferred there or lie between two runs that have one.
+std::vector<std::string> describe_absent_runs(const std::filesystem::path& destination,
+                                              EventInterval selected_runs = {1, UINT64_MAX});
+
 }  // namespace talvik
