@@ -113,8 +113,11 @@ void add_command(CLI::App& parser, ControlOptions& options, const CommandSpec& s
     subparser.add_option(std::string(spec.argument_name), options.arguments)->required();
   }
   if (is_mask_change(spec.kind)) {
-    subparser.add_option("--from-event", options.from_event,
-                         "The first event affected (default: the next unassigned one)");
+    subparser.add_option(
+        "--from-event", options.from_event,
+        spec.kind == Command::kMask
+            ? "The first masked event (default: after the fragments that the readout holds)"
+            : "Unmask once the triggers have reached this event (default: now)");
   } else if (spec.kind == Command::kStart) {
     subparser.add_option("--duration", options.duration, "Such as 10h (default: until `stop`)");
   } else if (spec.kind == Command::kStop) {

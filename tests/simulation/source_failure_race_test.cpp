@@ -759,6 +759,45 @@ TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughTriggerAndManagerFail) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, MoveNoMaskIfReadoutTriggerAndManagerFail) {
+  const bool is_automatic = GetParam() % 2 == 0;
+  start_hardware({is_automatic ? "manager.auto_mask_after=1s" : "fragments.required=false",
+                  "manager.source_timeout=1s"});
+  const EventNumber held_end = create_backlog();
+  if (is_automatic) {
+    silence_source();
+    wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  } else {
+    simulator.run_for(300ms);
+    execute_command(*cluster, {Command::kMask, kReadout1});
+  }
+  for (const NodeId node : {kReadout1, kTriggerId}) cluster->stop_node(node, StopMode::kKill);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(5s);
+  EXPECT_EQ(count_mask_records(), 1);
+  EXPECT_FALSE(cluster->get_checker().get_events().is_masked(1, held_end - 1));
+  get_faults().on_fragments = nullptr;
+  for (const NodeId node : {kReadout1, kTriggerId}) cluster->start_node(node);
+  command_filters(Command::kUndrain);
+  finish_test();
+}
+
+// With an odd seed, the command takes over an automatic mask.
+TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfMaskOfOperator) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
+  const EventNumber held_end = create_backlog();
+  simulator.run_for(300ms);
+  if (GetParam() % 2 == 1) {
+    silence_source();
+    wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  }
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  EXPECT_EQ(count_mask_records(), 1);
+  expect_mask_after_backlog(held_end);
+  get_faults().on_fragments = nullptr;
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, BuildBacklogBeforeMaskOnTheOnlyFilterThatReachesTheReadout) {
   start_hardware({"fragments.required=false", "manager.source_timeout=5s", "cluster.filters=7",
                   "trigger.rate=500Hz", kLargeBuffers});

@@ -22,7 +22,7 @@ class ScheduledMaskTest : public testing::Test {
   bool execute_command(Command::Kind kind, EventNumber from_event) {
     const auto translation = translate_mask_command(
         ledger_, {.kind = kind, .target = {Role::kReadout, kSource}, .from_event = from_event},
-        kTriggeredEnd);
+        kTriggeredEnd, kTriggeredEnd);
     const auto* records = std::get_if<Records>(&translation);
     if (records != nullptr) commit_records(*records);
     return records != nullptr;

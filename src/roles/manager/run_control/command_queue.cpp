@@ -68,7 +68,7 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
       continue;
     }
     using enum UnmaskHandshake::State;
-    const EventNumber triggered_end = std::max(trigger.totals.end_event, trigger.unmask_event);
+    const EventNumber triggered_end = find_triggered_end(ledger_, trigger);
     const UnmaskHandshake::State handshake =
         command.refusal_reason.empty()
             ? unmask_.request_credit(find_sources_to_unmask(ledger_, command, triggered_end),
@@ -227,7 +227,8 @@ CommandQueue::Translation CommandQueue::change_mask(const Command& command,
       command.get_target_indices().back() >= settings_.source_count) {
     return fmt::format("the readouts are 0 to {}", settings_.source_count - 1);
   }
-  return translate_mask_command(ledger_, command, triggered_end);
+  return translate_mask_command(ledger_, command, triggered_end,
+                                sources_.find_mask_start(command.get_target_indices()));
 }
 
 CommandQueue::Translation CommandQueue::change_drain(const Command& command) const {

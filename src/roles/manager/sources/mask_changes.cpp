@@ -170,8 +170,7 @@ std::variant<Records, std::string> translate_mask_command(const LedgerState& led
     return "from_event needs a run in progress; between runs, the command applies to the whole run";
   const bool is_mask = command.kind == Command::kMask;
   const EventNumber earliest = ledger.get_decided_end();
-  EventNumber event = command.from_event.value_or(std::max(earliest, default_event));
-  triggered_end = std::max({triggered_end, earliest, ledger.reservation.issued_end});
+  EventNumber event = command.from_event.value_or(default_event);
   if (event < earliest || event == SourceMask::kOpen) {
     return fmt::format("from_event={} is out of range: the earliest possible event is {}", event,
                        earliest);

@@ -31,7 +31,7 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
 /// `default_event` applies without `command.from_event`; see SourceMonitor::find_mask_start.
 std::variant<std::vector<LedgerRecord>, std::string> translate_mask_command(
     const LedgerState& ledger, const Command& command, EventNumber triggered_end,
-    EventNumber default_event = 0);
+    EventNumber default_event);
 
 /// Returns the record that ends the manager's hold or mask of `source`. With `is_silent`, the
 /// source must still deliver a valid fragment.

@@ -164,22 +164,24 @@ bool SourceMonitor::is_awaiting_first_status(SourceId source, Time now) const {
 }
 
 EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
-  const Source& state = sources_[source];
-  if (!may_serve_backlog(source, now)) return 0;
+  return may_serve_backlog(source, now) ? get_held_end(sources_[source]) : 0;
+}
+
+EventNumber SourceMonitor::get_held_end(const Source& state) const {
   const bool is_reached = state.contacts.has_filter_contact_since_status();
   // Without a report, only the readout's answers to the filters show what it holds.
   if (state.status.run != ledger_.run) return is_reached ? fired_end_ : 0;
   return state.connected || is_reached ? state.held_end : 0;
 }
 
-EventNumber SourceMonitor::find_mask_start(const IndexList& sources, Time now) const {
+EventNumber SourceMonitor::find_mask_start(const IndexList& sources) const {
   const EventNumber earliest = ledger_.get_decided_end();
   const EventNumber latest = std::max(earliest, ledger_.reservation.issued_end);
   EventNumber event = earliest;
   for (const SourceId id : sources) {
     if (ledger_.is_masked(id, latest)) return latest;
     if (report_times_.contains(id) || sources_[id].contacts.has_filter_contact_since_status())
-      event = std::max(event, get_held_end(id, now));
+      event = std::max(event, get_held_end(sources_[id]));
   }
   return std::min(event, latest);
 }

@@ -75,7 +75,7 @@ class SourceMonitor {
   EventNumber get_held_end(SourceId source, Time now) const;
   /// Returns the default first event of an operator's mask of `sources`. It moves no mask that has
   /// begun, and covers no fragment that a responding readout holds.
-  EventNumber find_mask_start(const IndexList& sources, Time now) const;
+  EventNumber find_mask_start(const IndexList& sources) const;
   /// True if a mask of `source` has begun, and earlier events still need that source.
   bool has_backlog_before_mask(SourceId source) const;
   /// False once a report of `source` is overdue, unless a filter reaches its readout.
@@ -105,6 +105,7 @@ class SourceMonitor {
     bool operator==(const ProgressInputs&) const = default;
   };
 
+  EventNumber get_held_end(const Source& state) const;
   Duration get_overdue_time() const;
   Duration get_contact_timeout() const;
   Duration get_probe_delay() const;
