@@ -118,6 +118,10 @@ class Mounts:
         shutil.rmtree(contents)
 
     @staticmethod
+    def unmount_disk(directory):
+        run_tool("umount", "--lazy", directory, check=True)
+
+    @staticmethod
     def fill_disk(directory, free_bytes=0):
         """Leaves `free_bytes` on the file system of `directory`, and returns the filler's path."""
         path = directory / "filler"
@@ -136,7 +140,8 @@ def network():
 
 
 @pytest.fixture
-def mounts():
+def mounts(cluster):
+    """It depends on `cluster`, so that the mounts have ended when its directory is removed."""
     with enter_namespace("mnt"):
         require_feature(run_tool("mount", "--make-rprivate", "/"))
         yield Mounts()

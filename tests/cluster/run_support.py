@@ -1,10 +1,14 @@
 """Steps and queries that the regression tests share."""
 
+import contextlib
+import http.client
 import json
+import shutil
 import sys
 import time
+import urllib.parse
 
-from harness import BINARY, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, wait_until
 from selection_support import find_alarm, stop_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
@@ -59,3 +63,39 @@ def sample_statuses(cluster, duration_s):
     while time.monotonic() < deadline:
         yield cluster.wait_for_status(bool)
         time.sleep(0.1)
+
+
+def send_request(url, command=None, token=None):
+    """Returns the status code, the headers and the body of one attempt, without a redirection."""
+    with contextlib.closing(open_request(url, command, token)) as connection:
+        response = connection.getresponse()
+        return response.status, response.headers, response.read().decode()
+
+
+def open_request(url, command=None, token=None):
+    """Sends the request, and returns its connection."""
+    parts = urllib.parse.urlsplit(url)
+    connection = http.client.HTTPConnection(parts.netloc, timeout=TIMEOUT_SECONDS)
+    connection.request("POST" if command else "GET", f"{parts.path}?{parts.query}".rstrip("?"),
+                       command and json.dumps(command),
+                       {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+                       if command else {})
+    return connection
+
+
+def read_metrics(origin):
+    """Returns the value of each series, by its name with labels."""
+    lines = send_request(f"{origin}/metrics")[2].splitlines()
+    return {name: float(value) for name, value in
+            (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
+
+
+def wait_for_stall(cluster):
+    """Waits until a trigger is vetoed, so the undecided events have used all credit."""
+    vetoed_count = cluster.wait_for_status(bool)["vetoed"]
+    return cluster.wait_for_status(lambda status: status["vetoed"] > vetoed_count)
+
+
+def erase_disk(cluster, node):
+    """Gives a node that is down a new, empty disk."""
+    shutil.rmtree(cluster.data_directory / node.replace(":", "-"))
