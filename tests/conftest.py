@@ -1,3 +1,5 @@
+"""The fixtures of tests/cluster and tests/regressions."""
+
 import os
 import shutil
 import subprocess
@@ -7,6 +9,7 @@ import pytest
 from detector_support import build_directory, detector  # noqa: F401
 from harness import BINARY, Cluster
 from kernel_features import require_network_features
+from namespaces import mounts, network  # noqa: F401
 from transfer_support import format_destinations
 
 
