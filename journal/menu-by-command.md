@@ -35,6 +35,8 @@ The hash has the library's directory, because two releases can have one `libsele
 Filters therefore load the menu's path and no longer their own. A fallback to the filter's path would have run the old release's
 dependencies wherever the new directory was not deployed yet.
 
+A command's menu never comes from a filter's saved copy. Otherwise a reload on a manager host with a stale library would have brought that library back.
+
 **Upgrade.** The hash equals a baseline of ledger version 5, so those ledgers convert exactly. Version 4 did not record the
 directory beside a configured menu; the conversion assumes that of the menu's library, and any other counts as an edit.
 
@@ -76,4 +78,5 @@ A failed `create` looked like a busy device, so the filter ended its only worker
 |---|---|
 | The tests of baselines, votes and pending edits in `menu_controller_test.cpp` | No file changes the menu, each other file is reported, and `apply` takes an edit and its reversal |
 | `deletion/edit_during_upgrade_is_ignored`, which restarted the nodes | `notice_an_edit_of_the_directory_during_an_upgrade` and `test_keep_menu_if_all_nodes_restart_with_a_stale_file` |
+| `deploy/edited_plugin_directory_is_ignored`, which restarted each of several hosts | The same cluster test: `start` is refused, and after `apply` every verdict is the new library's |
 | `votes/touched_dependency_stops_farm` | `test_keep_workers_if_dependency_is_touched`, which allows no lost worker |

@@ -1,5 +1,7 @@
 # 4.9 A prescale change can commit after its block began
 
+**What this entry leaves open is fixed since: see [prescale-boundary.md](../prescale-boundary.md).**
+
 **Fixed, also if the trigger node fails. Open if the manager fails in the same stall.**
 
 - **Found in** the project's own records (bug 118), and shown by a tester (model), history part, with the checker's profile `known_118`.

@@ -1,5 +1,7 @@
 # An edit of the plug-in's directory during the upgrade is ignored
 
+**What this entry leaves open is fixed since: see [menu-by-command.md](../menu-by-command.md).**
+
 - **Found by** a tester (model), deletion part. Script: `deletion/edit_during_upgrade_is_ignored`.
 - **Showed as** 12 of 1,101 events accepted by release-1, although the cluster file named release-2, which accepts 111.
 - **Cause.** 96d4b4e recorded a configured menu with a hash of the file's settings that omits the library's directory.

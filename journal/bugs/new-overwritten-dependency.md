@@ -1,5 +1,7 @@
 # `cp` over a selection's dependency changes the verdicts of the open run
 
+**What this entry leaves open is fixed since: see [menu-by-command.md](../menu-by-command.md).**
+
 - **Found by** a tester (model), selections part. Script: `selections/overwritten_dependency_changes_verdicts`.
 - **Showed as** 164 of 7,065 events accepted instead of 707, while the ledger named the old build.
 - **Cause.** A dependency is mapped from its file, and was identified only once, after `create`.

@@ -1,5 +1,7 @@
 # A refused `configure` leaves no working filter if `spare_workers = 0`
 
+**What this entry leaves open is fixed since: see [menu-by-command.md](../menu-by-command.md).**
+
 **Open for a worker that is not forked.**
 
 - **Found by** a tester (model), deletion part. Script: `deletion/refused_configure_ends_only_worker`. A regression of [4.1](04-01-configure-keeps-old-release.md).

@@ -13,7 +13,9 @@ struct RequestedSelection {
   /// While its workers report another description, the filter keeps restarting them. 0 is any.
   uint64_t description_id = 0;
   std::vector<std::string> files;  ///< See SelectionConfig.
-  TALVIK_FIELDS(code, generation, description_id, files)
+  /// It is not in the ledger yet, so the filter needs the file itself and not an earlier copy.
+  bool is_candidate = false;
+  TALVIK_FIELDS(code, generation, description_id, files, is_candidate)
 
   uint64_t compute_id() const { return code.compute_id(generation); }
 };

@@ -98,9 +98,7 @@ struct TriggerStatus {
   /// The whole run so far, synced or not; `luminosity_block` is the open one. With a software
   /// trigger it ends up to `trigger.lookahead` after `run_time`.
   TriggerInterval totals;
-  Duration start_delay{};       ///< See CounterCorrections.
-  Duration block_start_time{};  ///< Of the open luminosity block.
-  Duration block_length{};      ///< Of the last one that ended, or else the configured length.
+  Duration start_delay{};  ///< See CounterCorrections.
   std::optional<BusyCause> busy_cause;
   bool finished = false;  ///< It will issue nothing more, and has synced that.
   RunState seen_state = RunState::kReady;
@@ -123,11 +121,10 @@ struct TriggerStatus {
   /// TriggerControl with this `unmask_id` lists.
   uint64_t unmask_id = 0;
   EventNumber unmask_event = 0;
-  TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, start_delay, block_start_time,
-                block_length, busy_cause, finished, seen_state, luminosity_block_count, progress,
-                silent_sources, counters, claim, lost_records, resync_count, final_count,
-                free_disk_bytes, disk_error, device_error, reading_error, credit, unmask_id,
-                unmask_event)
+  TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, start_delay, busy_cause,
+                finished, seen_state, luminosity_block_count, progress, silent_sources, counters,
+                claim, lost_records, resync_count, final_count, free_disk_bytes, disk_error,
+                device_error, reading_error, credit, unmask_id, unmask_event)
 };
 
 }  // namespace talvik

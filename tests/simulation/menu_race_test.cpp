@@ -71,6 +71,7 @@ class MenuRace : public Race {
 
   EventNumber assigned_end = 0;
   Duration commit_time{};
+  size_t checkpoint_bytes = 0;
 };
 
 TEST_P(MenuRace, ApplyLateRequestFromBlockAfterItsCommit) {
@@ -142,6 +143,22 @@ TEST_P(MenuRace, HedgeOldEventsWithOldMenuAfterBoundary) {
   cluster->get_workload().should_hold = [](uint16_t, EventNumber) { return false; };
   process.resume();
   EXPECT_GT(finish_with_one_start(), held_event);
+}
+
+TEST_P(MenuRace, LimitCheckpointRateWithLargeMenu) {
+  constexpr size_t kMenuSize = 300'000;
+  start_farm(1);
+  cluster->submit_command(
+      {.kind = Command::kConfigure, .menu = {{.parameters = std::string(kMenuSize, ' ')}}});
+  wait_for("the menu is committed", [&] { return get_records<MenuRecord>().size() == 2; });
+  cluster->get_log().on_commit = [this, check = cluster->get_log().on_commit](const auto& write) {
+    checkpoint_bytes += write.checkpoint.size();
+    check(write);
+  };
+  simulator.run_for(4s);
+  EXPECT_GT(checkpoint_bytes, kMenuSize);
+  EXPECT_LT(checkpoint_bytes, 2 * kMenuSize);
+  finish_test();
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, MenuRace, testing::Range<uint64_t>(0, 10));

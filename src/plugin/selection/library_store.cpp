@@ -40,7 +40,8 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
     cache_library(*library, pinned_digests);
     return library;
   } catch (const InputError&) {
-    if (cache_directory_.empty() || !exists(get_cache_path(code.digest))) throw;
+    if (request.is_candidate || cache_directory_.empty() || !exists(get_cache_path(code.digest)))
+      throw;
     auto copy = std::make_shared<SealedLibrary>(path, get_cache_path(code.digest));
     if (copy->get_digest() != code.digest) throw;
     return copy;

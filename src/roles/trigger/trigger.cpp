@@ -151,7 +151,7 @@ void Trigger::open_run(const ManagerStatus& status) {
           control.incarnation,
           SyncedRecord(control),
           control,
-          RunTotals(control.luminosity, settings_.luminosity_block),
+          RunTotals(control.luminosity),
           AnnouncementRecovery(control.next_block.first_event, control.incarnation != 0)};
   for (const TriggerProgress& block : control.pending_blocks.list_blocks()) {
     run.totals.add_interval(block.interval, block.ends_luminosity_block);
@@ -532,7 +532,7 @@ void Trigger::send_status(Time now) {
       .device_error = health_error_};
   evidence_.add_silent_sources(status.silent_sources, now);
   run_.record.fill_status(status);
-  run_.totals.fill_status(status);
+  status.totals = run_.totals.get_totals();
   if (const DeviceDriver* driver = run_.driver.get()) {
     status.run_time = driver->get_run_time(now);
     status.finished |= run_.has_record_ended && driver->is_finished();

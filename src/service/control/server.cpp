@@ -77,7 +77,10 @@ std::string find_refusal_reason(const Command& command, const ClusterStatus& sta
   if (command.kind == Command::kStart && !is_run_in_progress(status)) {
     std::vector<std::string> reasons = status.unmet_start_conditions;
     if (const std::optional<std::string> path = find_changed_file(status.menu)) {
-      reasons.push_back(*path + " differs from the menu's; `talvik ctl apply` takes the new file");
+      reasons.push_back(
+          fmt::format("{} differs from the menu's on the host of manager:{}; if that file is the "
+                      "new one, run `talvik ctl apply`",
+                      *path, status.active_manager));
     }
     return fmt::to_string(fmt::join(reasons, "; "));
   }

@@ -417,6 +417,14 @@ TEST_F(ReplacedLibraryTest, evict_only_copies_that_are_not_requested) {
   EXPECT_EQ(wait_for_start().error, "");
 }
 
+TEST_F(ReplacedLibraryTest, use_no_copy_for_a_menu_that_is_not_recorded) {
+  const RequestedSelection candidate{.code = code_, .generation = 1, .is_candidate = true};
+  pool_->set_selections({.selections = {candidate}});
+  const auto get_candidate = [&] { return pool_->get_status().get_state(candidate.compute_id()); };
+  wait_until([&] { return get_candidate().phase != SelectionState::kPreparing; });
+  EXPECT_THAT(get_candidate().error, HasSubstr("selection.so has sha256="));
+}
+
 TEST_F(ReplacedLibraryTest, fail_without_a_copy_until_the_file_returns) {
   remove_all(directory_ / "cache");
   start_pool();

@@ -118,7 +118,7 @@ void MenuController::update_selections(Time now) {
   if (!candidate_request_ || !has_unapplied_edit()) request.selections.push_back(next_selection_);
   if (candidate_request_) {
     request.selections.push_back(
-        {candidate_request_->code, candidate_generation_, 0, candidate_request_->files});
+        {candidate_request_->code, candidate_generation_, 0, candidate_request_->files, true});
   }
   // A run that a release without menus began has no selection that is known to be its own.
   request.stores_unselected = has_run_menu()

@@ -12,7 +12,8 @@ namespace talvik {
 /// open run, and carries out the commands that change a menu.
 ///
 /// The next run inherits the latest menu of the ledger, and only a command changes that one. The
-/// manager's cluster file gives the menu only while the ledger has none (journal/menus.md).
+/// manager's cluster file gives the menu only while the ledger has none
+/// (journal/menu-by-command.md).
 ///
 /// Each `configure` and `apply` has a new generation, so it starts new workers. A failover or a
 /// further run does not.

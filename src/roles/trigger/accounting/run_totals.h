@@ -9,17 +9,17 @@ class RunTotals {
  public:
   RunTotals() = default;
   /// `closed_blocks` is the sum of the first luminosity blocks, with their number as its
-  /// `luminosity_block`. Blocks are expected to last `block_length` until one has ended.
-  RunTotals(TriggerInterval closed_blocks, Duration block_length);
+  /// `luminosity_block`.
+  explicit RunTotals(TriggerInterval closed_blocks) : totals_(std::move(closed_blocks)) {}
 
-  void add_interval(const TriggerInterval& interval, bool ends_luminosity_block);
+  void add_interval(const TriggerInterval& interval, bool ends_luminosity_block) {
+    totals_.extend(interval);
+    if (ends_luminosity_block) ++totals_.luminosity_block;
+  }
   const TriggerInterval& get_totals() const { return totals_; }
-  void fill_status(TriggerStatus& status) const;
 
  private:
   TriggerInterval totals_;
-  Duration block_start_time_{};
-  Duration block_length_{};
 };
 
 }  // namespace talvik
