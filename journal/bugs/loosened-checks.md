@@ -41,7 +41,7 @@ measurement shows; it and one that misnumbers every fragment have rows now. A st
 
 ## Simulator checks that a second reading found too wide
 
-A tester (model), hardware part, [read them](../../tests/reproductions/hardware/TEST_REVIEW.md).
+A tester (model), hardware part, [read them](test-reviews-by-testers.md#hardware).
 
 | Check | It now requires |
 |---|---|

@@ -1,6 +1,6 @@
 # Four ways in which a command's time was recorded wrongly with trigger hardware
 
-Found by a tester (model), timeline part. The scripts are in `tests/reproductions/timeline/`, and the tests in `HardwareDeadTimeRace`.
+Found by a tester (model), timeline part. The scripts were `timeline/*`, and the tests are in `HardwareDeadTimeRace`.
 
 | Script | Showed as | Cause | Fix | Test |
 |---|---|---|---|---|
