@@ -252,7 +252,7 @@ By reading; no seed was replayed. Lines are in tests/simulation/event_checker.cp
 #### `release before commit`
 
 - **Is a promise broken?** B7 and O11 still hold: the readout releases nothing early, and that part of the check is unchanged. O7 and T9
-  are broken where release 96d4b4e kept them: [substitute_stamps_discard_held_fragments](substitute_stamps_discard_held_fragments.md).
+  are broken where release 96d4b4e kept them: `substitute_stamps_discard_held_fragments`.
 - **Which is worse?** The old bug needed fewer faults, but emptied only the triggers that were counted and not yet sent, for which no working
   readout had taken data. The new loss also needs a restart of the working readouts, but discards data that was taken, for the whole
   backlog. It is rarer and worse. Substituting only the triggers that a working readout can still receive avoids both.
@@ -301,8 +301,8 @@ receive the trigger again. The bound `event < lost_record_end` is kept, but both
 `unjustified loss` (552) accepts every lost source of an event without a stamp if any source was excluded, so it does not close these gaps.
 
 **The simulated probe is ideal.** It answers at once, needs no name lookup, and is never refused for a live readout. So the simulator can
-show neither [host_name_prevents_exit_probe](host_name_prevents_exit_probe.md) nor
-[rejected_probe_discards_held_fragments](rejected_probe_discards_held_fragments.md).
+show neither `host_name_prevents_exit_probe` nor
+`rejected_probe_discards_held_fragments`.
 
 The removal of the exemption from `release before commit` is right, and makes that check stricter.
 
