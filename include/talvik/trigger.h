@@ -113,8 +113,8 @@ typedef struct talvik_trigger_plugin_v2 {
   void (*set_type_credit)(void* instance, uint16_t type, uint64_t first_event, uint32_t count,
                           int64_t now_ns);
   /* Optional. Returns the part of `dead_time_ns` in the last result of `read_counters` that the
-   * hardware has spent in PAUSE. Without it, a PAUSE that was never acknowledged counts as executed
-   * if no trigger fired in it and `dead_time_ns` rose by its length. */
+   * hardware has spent in PAUSE. Without it, a PAUSE that begins while the counters cannot be
+   * read may count as unmeasured dead time. */
   int64_t (*get_paused_time)(void* instance);
 } talvik_trigger_plugin_v2;
 

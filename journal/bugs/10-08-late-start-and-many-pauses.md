@@ -32,3 +32,5 @@ The plug-in interface has no counter of the triggers that a type's limit withhol
 the last credit, and when it grants more. It sums that live time for each type, commits it with the run's totals, and the summary
 has it as `dead_time_by_type`. Adding it to the run's dead time would falsify the rates of all other types.
 Test: `TriggerTypeRace.RecordDeadTimeOfTypeAtItsLimitAcrossRestart`. It is a total of the run, not of each block.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

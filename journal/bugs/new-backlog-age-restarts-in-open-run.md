@@ -13,3 +13,5 @@ wrong behaviour, and now demands this one.
 
 **Open.** `test_keep_backlog_age_if_all_managers_restart_with_a_clock_that_is_ahead` is expected to fail. Only the wall clock spans a restart
 of all managers, and ignoring it caused the bug above, which hides a real backlog. No other fix was tried.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

@@ -14,3 +14,5 @@ So do the vetoes. At first I still spread them over all inactive time, and the r
 **Test.** `ChunkBuilder.place_lost_events_and_vetoes_after_a_pause_that_was_in_force`.
 
 **Limit.** If the pause begins among lost records, nothing shows that the hardware obeyed it, so the earlier estimate applies.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

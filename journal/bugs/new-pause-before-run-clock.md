@@ -21,3 +21,5 @@ as the run time. That is exact unless the clock had started without any manager'
 **Open.** After all managers and readouts have restarted, no monotonic clock has the age of the start
 ([10.8](10-08-late-start-and-many-pauses.md)). A pause that ends while the trigger is still down is then lost if the managers restart again.
 `KeepPauseWithoutStartWitnessAcrossRestartOfManagers` is expected to fail.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

@@ -22,3 +22,5 @@ The UDP example has it.
 
 **Open** for a plug-in without that function, for which the cause shows that no fix exists.
 `KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounter` is expected to fail.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

@@ -1,4 +1,4 @@
-# Open: an interrupted run ends before the dead time that the status has shown
+# An interrupted run ends before the dead time that the status has shown
 
 - **Found by** the project's campaign (`run_campaign.py --crash --first-seed 122 --count 1 --duration 5`), after the fix of
   [10.1](10-01-commands-in-trigger-outage.md).
@@ -11,3 +11,5 @@ If both hang, neither can keep the figure, and a power cut loses it. With a heal
 all but the last sync interval. That was not built: it needs its own recovery, lineage and removal.
 
 **Test.** `DeadTimeRace.KeepReportedVetoesOfLogOutageAcrossRestartOfAllNodes` is expected to fail.
+
+What this entry leaves open is settled in [unmeasured-time.md](../unmeasured-time.md).

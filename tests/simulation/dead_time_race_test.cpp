@@ -1,7 +1,5 @@
 // Commands that are committed while the trigger node is absent. The run's times must agree with the
 // client's clock, and its vetoes with the hardware's log.
-#include <gtest/gtest-spi.h>
-
 #include "format/time_accounting.h"
 #include "simulation/hardware_fixture.h"
 
@@ -429,16 +427,18 @@ TEST_P(HardwareDeadTimeRace, KeepPauseOfOutageThatEndsWithTriggers) {
   check_totals();
 }
 
-// A known issue, so the check is expected to fail.
 TEST_P(HardwareDeadTimeRace, KeepUnreadDeadTimeBeforeStopAcrossPowerLoss) {
   start_hardware();
   set_outage(Outage::kHung, true);
   simulator.run_for(4s);
   execute_command(*cluster, {Command::kStop});
+  const Duration stop_time = simulator.get_time() - cluster->get_run().start_time;
   get_hardware().lose_power();
   set_outage(Outage::kHung, false);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster->get_run().inactive_time, 2s), "inactive_time");
+  simulator.run_for(100ms);
+  EXPECT_GT(get_dead_time(BusyCause::kUnmeasured), 2s);
+  EXPECT_NEAR(to_seconds(get_status().run_time), to_seconds(stop_time), 0.1);
 }
 
 TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {

@@ -711,9 +711,12 @@ void EventChecker::check_hardware_counters() {
     if (run.damaged_blocks.contains(block)) damaged_vetoed_count += count;
   }
   const Duration damaged_time = std::ssize(run.damaged_blocks) * config_.trigger.luminosity_block;
+  // The run goes on until the trigger node sees the power loss.
+  const Duration unmeasured_time = expected.has_lost_power ? run.unmeasured_time : 0ns;
   simulator_.require(
       (excess_time > -1ms || expected.has_lost_power) &&
-          excess_time < damaged_time + (expected.skipped_time > 0ns ? kMaxStepError : 1ms) &&
+          excess_time - unmeasured_time <
+              damaged_time + (expected.skipped_time > 0ns ? kMaxStepError : 1ms) &&
           vetoed_count <= expected.vetoed_count &&
           (vetoed_count + damaged_vetoed_count >= expected.vetoed_count || expected.has_lost_power),
       "wrong dead time: run={} has vetoed_count={} and {:.4f}s dead or paused, the hardware {} and "
@@ -769,6 +772,10 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
   run.luminosity = interval;
   run.vetoed_count += interval.vetoed_count;
   run.inactive_time += interval.paused_time;
+  if (run.is_count_lower_bound) run.unmeasured_time += interval.paused_time;
+  for (const auto& [cause, duration] : interval.dead_times) {
+    if (cause == BusyCause::kUnmeasured) run.unmeasured_time += duration;
+  }
   for (const DeadTime& dead_time : interval.dead_times) run.inactive_time += dead_time.duration;
   ++run.luminosity_block_count;
 }

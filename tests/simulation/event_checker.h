@@ -50,11 +50,13 @@ struct RunHistory {
   std::vector<EventHistory> events;  ///< From `first_event` on.
   TriggerInterval luminosity;        ///< The last committed block.
   uint64_t paused_vetoed_count = 0;
-  uint64_t vetoed_count = 0;          ///< Of the committed blocks.
-  Duration inactive_time{};           ///< Their dead and paused time.
-  Duration start_time{};              ///< The simulated time of the RunStart's commit.
-  Duration stop_time{};               ///< The simulated time at which `state` became kStopped.
-  Duration command_time{};            ///< The simulated time that the RunStart names.
+  uint64_t vetoed_count = 0;  ///< Of the committed blocks.
+  Duration inactive_time{};   ///< Their dead and paused time.
+  Duration
+      unmeasured_time{};    ///< Of that: with this reason, or paused in a block that lacks a count.
+  Duration start_time{};    ///< The simulated time of the RunStart's commit.
+  Duration stop_time{};     ///< The simulated time at which `state` became kStopped.
+  Duration command_time{};  ///< The simulated time that the RunStart names.
   bool is_count_lower_bound = false;  ///< The ledger says so.
   bool has_lost_start_time = false;   ///< A manager that missed that commit has been active.
   uint32_t luminosity_block_count = 0;

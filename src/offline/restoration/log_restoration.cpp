@@ -137,7 +137,11 @@ ReplayedLedger replay_archives(const Ledger& ledger) {
 /// That entry stops an open run, whose hardware may have applied a lost resync or pause.
 KeyValueMap create_log_keys(const ReplayedLedger& replayed, const std::set<std::string>& given_up) {
   const LogHead& head = replayed.head;
-  const Duration unix_time = std::chrono::system_clock::now().time_since_epoch();
+  // This becomes the fencing token, so it must exceed the token of the open run even if this host's
+  // clock is slow. Each lost restart of the trigger has raised that token by only 1 ns.
+  const Duration unix_time =
+      std::max<Duration>(std::chrono::system_clock::now().time_since_epoch(),
+                         Duration(replayed.state.trigger.fencing_token) + 1ms);
   std::string comment = "any commit that was not yet archived is lost";
   if (!given_up.empty()) comment += fmt::format("; gave up {}", fmt::join(given_up, " "));
   const OperatorAction action{.run = replayed.state.run,

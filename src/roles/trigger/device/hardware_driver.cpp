@@ -331,6 +331,8 @@ class HardwareDriver final : public DeviceDriver {
                    conditions.status.run);
     }
     has_lost_run_ = true;
+    const Duration run_time = get_run_time(now).value_or(conditions.previous_clock.value_or(0ns));
+    loss_time_ = std::min(run_time, find_pauses(conditions, now).stop_time);
     await_fragments(now);
   }
 
@@ -394,6 +396,7 @@ class HardwareDriver final : public DeviceDriver {
     corrections_.dispute = {builder_.get_counters().time_ns};
     builder_.set_corrections(corrections_);
     builder_.add_uncertainty({.flags = Uncertainty::kCountIsLowerBound});
+    builder_.add_unmeasured_time(loss_time_);
     finish_run();
   }
 
@@ -404,8 +407,9 @@ class HardwareDriver final : public DeviceDriver {
   std::optional<Time> unfired_time_;  // No trigger had fired by then.
   bool has_fired_ = false;            // A readout has shown it, before any reading.
   bool has_lost_run_ = false;
-  Time next_count_time_;                  // Of the fragments, in kCountingFragments.
-  Time final_count_time_;                 // Every fragment that finds room arrives by then.
+  Duration loss_time_{};   // The run time at which this process saw that, or of an earlier stop.
+  Time next_count_time_;   // Of the fragments, in kCountingFragments.
+  Time final_count_time_;  // Every fragment that finds room arrives by then.
   std::optional<int64_t> last_stamp_ns_;  // Each uncounted trigger has a later one.
   bool has_outcomes_ = false;             // Every event had one at the last count of the fragments.
   std::string hold_reason_;

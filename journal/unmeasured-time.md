@@ -1,0 +1,96 @@
+# Unmeasured time, and blame on direct evidence
+
+## Problem
+
+Ten known issues of 35c09291 came from code that inferred a time, or the node at fault, from evidence that allows two
+answers. Each earlier fix had chosen the likelier answer, and so caused the opposite bug: see
+[new-pause-without-triggers-becomes-dead-time.md](bugs/new-pause-without-triggers-becomes-dead-time.md) and its
+successor. None of these blocks was marked.
+
+The rule is now: **time that no continuous clock measured is dead time, and its block is not good. A node is blamed only on
+direct evidence.** It replaces the paragraph on the wall clock in [run-time-accounting.md](run-time-accounting.md).
+
+## How it is recorded
+
+| Option | Verdict |
+|---|---|
+| A fourth kind of time | Users add live, dead and paused time, and would lose it |
+| The reason `unknown` makes a block bad | `unknown` is also measured dead time without a diagnosis. One such millisecond would reject a block with an exact live time, also in old data |
+| `uncertain_live_time` | It is compared with a share, which an option can raise to 1. The length of an omitted outage is not known either |
+| `unknown`, and a flag of the block | It does not say how much of the dead time is concerned |
+| A reason of its own, `unmeasured` | Chosen. Every format already carries the reasons, and an older reader shows it as `unknown`. Any amount sets `UNCERTAIN` |
+
+## The cases
+
+**An outage before the run clock starts.** After a power cut of the trigger, all managers and all readouts, an outage of 2 s with
+right wall clocks and one of 32 s with a step back by 30 s leave the same ledger and the same clocks. So no design knows its length. The
+wall clock is gone from the trigger. The run clock counts from the new manager's first sight of the start, and the time up to the first
+trigger is unmeasured. A pause that only a dead manager had timed falls into the omitted time. Recording its age from that manager's lower bound
+was rejected: if the hardware had started unseen, the pause would be placed too early, and turn dead time into paused time.
+
+**A power loss of the hardware.** The run used to end at its last trigger, although the ledger had it running for longer. It now extends to
+the moment at which the trigger node saw the loss, or to an earlier stop. The time between the last reading and the last trigger stays live and
+uncertain, because those events need a live time; that block is never good anyway. If no node has kept the run clock, nothing can be added.
+
+**A pause inside one long reading.** The counters give the reading's live time exactly, but not where it lies. Hardware that obeys a pause of
+2 s, and hardware that misses it and is busy for 2 s later, give the same counters.
+
+| Option | Result |
+|---|---|
+| Count only what the totals prove: the pause minus all live time of the reading | Sound, but a killed trigger node with 1 s of credit turns 1 s of every later pause into dead time, although 2,000 records show where that second was |
+| A pause that this process has sent counts as obeyed | The previous rule. It hid 2 s of busy time |
+| Subtract only the live time that does not fit between records that are at most 250 ms apart | Chosen. It is 0 in all 16 rows of `CommandInOutage` with hardware, and the whole live time if there are no records |
+
+A pause is obeyed only if the plug-in's `get_paused_time` covers it, or if it was in force at the previous reading. The list of sent pauses is
+deleted, and so is the rule that lost records refute a pause. What remains assumed is that live time which dense records can explain lies among them.
+That is wrong only if the hardware is mostly busy between those records, and then live for over 250 ms in a pause without any trigger. Even then the
+live time is exact.
+
+**The status.** Showing only committed totals would show no dead time during an outage of the log. The status keeps the trigger's totals,
+and gives the uncommitted part as provisional.
+
+**The age of the transfer backlog.** Only the wall clock spans a restart of all managers. With a clock 1 h ahead it gave 3,602 s for 2 s. The age
+is now a lower bound, from the run clock and the monotonic clock. The price is that the alarm for a stopped run's backlog can need its whole
+threshold again after such a restart. A failover keeps the age.
+
+## Blame
+
+I expected the two seeds of the check `T4 blame` to be errors of `BusyCauseFinder`. Both reproduced at 35c09291, and the main cause was elsewhere:
+
+| Seed | Fault | Charged |
+|---|---|---|
+| 771197 | The trigger is suspended for 14 s | `manager:1`, in six blocks |
+| 771123 | The trigger is suspended for 4 s, and cut off for 6 s | `etcd:0`, 1 s in one block |
+
+After a stall the generator waits for a manager to confirm the time that it has missed. It then charged all that time to the cause of that later
+moment. It now keeps each cause with the time at which it saw it. Both seeds then had no violation, in one round each. The same list
+replaces the rule that a late resume is the trigger's fault.
+
+The finder had a second error: a stall of its own closes its connections, and it took the following silence for the manager's. For 2 s after a stall, such
+a silence is now `unknown`.
+
+**A cold start.** A hung manager and one that has resigned are equally silent, so no rule in the trigger can separate them. Naming no manager at all would
+lose the true case. A manager that is no longer active now sends `ManagerWait`, with the storage node that it waits for. The 2.77 s on a healthy manager became 2.76 s on the
+suspended `storage:0`.
+
+**One slow event.** The stall alarm used only the farm's bottleneck, which needs half of the filters to hang. If that is unknown, the alarm now names the filter
+that holds the event: 108 of 108 statuses, where none did before.
+
+## A saturated generator
+
+A poll schedules all triggers since the previous one. If that takes longer than the time that it covers, each poll is later than the last, and only the
+readouts' credit ends the growth. Vetoing every trigger that is over 250 ms late would also charge dead time for a single stall that the buffers can absorb.
+After one stall the lag shrinks from poll to poll, so a lag that grows is vetoed and charged to `trigger_cpu`.
+
+One run each, with 300 kHz for 5 s, one source of 64 B, and the trigger at 5% of its speed:
+
+| Build | Dead time | Median latency | Maximum |
+|---|---|--:|--:|
+| 35c09291 | 44%, `trigger` | 10.1 s | 11.7 s |
+| With the rule | 87%, `trigger_cpu` | 1.1 s | 2.5 s |
+
+## The fencing token after `restore-log`
+
+The restoration raised the token to its host's Unix time, or else by 1. With a slow clock, three lost restarts of the trigger left it below the hardware's. The restoration is now dated at least
+1 ms after the ledger's token, which covers a million restarts. A large step, such as a year, would also cover a lost run, but a run's identifier must stay a Unix time, and the
+hardware would refuse any other cluster for that year. So the backup of a cluster that has since taken another run still needs a clock that has passed that run's start.
