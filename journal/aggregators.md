@@ -46,7 +46,7 @@ once, in order, on its own connection, and within 60 ms.
 
 ## On one host
 
-`bench/measure_aggregators.py`, production_farm.toml, runs of 17 s. Other work kept the 32 cores
+`bench/rates/measure_aggregators.py`, production_farm.toml, runs of 17 s. Other work kept the 32 cores
 overloaded, by a different amount in each run, so **the rows are no controlled comparison.** Segments are
 all TCP segments at the managers' node ports, in both directions. The last three rows had `nice` 0.
 

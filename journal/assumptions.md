@@ -89,7 +89,7 @@ The first has a test on a made-up sysfs directory.
 | `SO_RCVLOWAT` grows the receive buffer, up to the maximum of `tcp_rmem`, without locking it; a lower value does not shrink it | `tcp_set_rcvlowat` in `net/ipv4/tcp.c` |
 | 6.1 has `tcpi_data_segs_in` and `tcpi_data_segs_out` | `include/uapi/linux/tcp.h` |
 | After a failed sync, the trigger record, the lineage and the ledger archive are written again, and staged batches are refused | `src/trigger/recorder.cpp`, `src/storage/` |
-| io_uring, which only `bench/pull_variants.cpp` uses: a receive with `MSG_WAITALL` is short only at a close or an error, and a multishot one ends without `IORING_CQE_F_MORE`, also at `ENOBUFS` | `io_recv` in `io_uring/net.c` |
+| io_uring, which only `bench/prototypes/pull_variants.cpp` uses: a receive with `MSG_WAITALL` is short only at a close or an error, and a multishot one ends without `IORING_CQE_F_MORE`, also at `ENOBUFS` | `io_recv` in `io_uring/net.c` |
 | A failed send posts a completion despite `IOSQE_CQE_SKIP_SUCCESS` | `req_set_fail` in `io_uring/io_uring.h` |
 | `io_uring_get_sqe` fails only on a full queue; 500 peers need at most 1,000 of the 1,024 entries | io_uring_get_sqe(3) |
 | `listen` resets `TCP_QUICKACK`, and a dialer that has cleared it delays the last ACK of the handshake | `inet_csk_listen_start`; `tcp_rcv_synsent_state_process` |

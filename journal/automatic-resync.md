@@ -29,7 +29,7 @@ false evidence within the interval. Only in a pause does it cause a second resyn
 
 ## Measurements
 
-`bench/measure_detector.py missed_trigger`, with four sources, on a 32-core host that also had other
+`bench/failures/measure_detector.py missed_trigger`, with four sources, on a 32-core host that also had other
 work. The target is 0.2 s of dead time and 0.3 s of incomplete events at 100 kHz.
 
 | Rate, fragments | Load average | Median latency of all events | Dead time of the resync | Incomplete events |

@@ -25,7 +25,7 @@ preceded each.
 
 At about 8 kHz, two 5 s runs had a median latency of 234 and 317 ms and grew to 12 and 13 GB, from
 5 GB at 7 kHz. That fits the page-fault feedback in `memory.md`. `talvik bench` has no time limit and
-such a backlog drains slowly, so `bench/step_rates.py` measures both builds in bounded steps.
+such a backlog drains slowly, so `bench/rates/step_rates.py` measures both builds in bounded steps.
 
 ## Wrong guess: a short run predicts a 60 s run
 

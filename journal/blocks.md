@@ -6,7 +6,7 @@ This scheduler was replaced by the one in [slot-scheduler.md](slot-scheduler.md)
 sources and 32 builders, plain TCP pull moved 1.8, 6.6, 18 and 30 to 34 GB/s at 1, 4, 16 and 64 events
 per block. But a block of 64 events occupies a 1 Gb/s link for 512 ms, so no fixed size serves both.
 
-Figures are of `bench/compare_settings.py` on `scenarios/reference.toml`, three 4 s runs each, on a
+Figures are of `bench/rates/compare_settings.py` on `scenarios/reference.toml`, three 4 s runs each, on a
 32-vCPU EPYC (family 25) whose socket roofline was 13 to 17 GB/s.
 
 On one host, `rated-rate.md` has since doubled the blocks and replaced the speed estimate.

@@ -4,7 +4,7 @@
 then answers 25,000 requests a second of 10 kB, and the fixed cost of a request dominates. The
 alternative, as in CMS, is a stage of builders that pull large blocks and hand whole events to filters.
 
-`bench/builder_stage` runs both designs on loopback, with nothing managed, selected or stored: 400
+`bench/prototypes/builder_stage` runs both designs on loopback, with nothing managed, selected or stored: 400
 sources (8 of 10 kB, the others of 2.3 kB, lognormal), Poisson triggers at 1 kHz, and 15 filters, so 67 Hz
 of 1 MB events each. The filter verifies every fragment's checksum. A builder checks nothing, and sends
 each event with one `writev`.

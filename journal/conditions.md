@@ -52,7 +52,7 @@ is 1.2% of the events, so the load adds to the 99.9th percentile in full.
 | A new ABI function, which the worker calls on a second thread | Not built. The call for block N already tells the plug-in that N + 1 is next, and only the plug-in knows whether a result is still current |
 | `ConditionsCache::prefetch_conditions` loads on a thread, and validates the result when the block begins | Chosen. The ABI is unchanged, and a stale or failed prefetch costs time but gives no wrong version |
 
-`bench/slow_conditions.toml` has 4 filters of 2 slots, 1 kHz and blocks of 2 s. Each row is one run of 30 s on a shared
+`bench/components/slow_conditions.toml` has 4 filters of 2 slots, 1 kHz and blocks of 2 s. Each row is one run of 30 s on a shared
 32-core host, at a load average of 25 to 39. The latencies and late events are of the 27,993 events after block 0.
 
 | `load_ms` | `prefetch` | p99 | p99.9 | Over 250 ms | Reassigned in the run |

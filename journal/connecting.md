@@ -21,13 +21,13 @@ emulated router together, with a flat profile.
 
 ## Method
 
-`bench/measure_connecting.py` runs one process with the real transport for each node. Each machine is a network
+`bench/emulation/measure_connecting.py` runs one process with the real transport for each node. Each machine is a network
 namespace, with a token bucket of 17,500 packets a second and a queue of 1,000 packets in each direction. There
 is no propagation delay. The hardest case is one readout machine that all 1,500 filters dial, because nothing
 else dilutes them. That is also the end of any start in which one machine is late:
 
 ```sh
-unshare --net bench/measure_connecting.py --readouts 15 --readout-machines 1 --filter-machines 10
+unshare --net bench/emulation/measure_connecting.py --readouts 15 --readout-machines 1 --filter-machines 10
 ```
 
 Each figure is one run on a 32-core host with much other load. Dials and retransmissions are of all machines.

@@ -14,7 +14,7 @@ raised priority on a 32-core host whose load average was 100 to 320. Every audit
 
 A stall and a silent death look the same. Stopping early makes dead time of every stall, and stopping late makes more
 incomplete events of every death. `trigger.silence_timeout` selects either side. The cases are those of
-`bench/measure_detector.py`, with four sources.
+`bench/failures/measure_detector.py`, with four sources.
 
 | Case | 200 ms: vetoed, incomplete | **600 ms**: vetoed, incomplete |
 |---|---|---|

@@ -1,7 +1,7 @@
 # What each failure costs
 
 The simulator and the real-process tests show that outcomes stay right. They say nothing about time,
-so `bench/measure_failures.py` measures it. [docs/failures.md](../docs/failures.md) has the results.
+so `bench/failures/measure_failures.py` measures it. [docs/failures.md](../docs/failures.md) has the results.
 
 ## How to measure
 
@@ -205,10 +205,10 @@ At the rated rate (12.2 to 12.9 kHz), with the node down for 2 s, also the worst
 
 ```sh
 export PYTHONPATH=build/python
-bench/measure_failures.py --rate 10kHz filter large_blocks control storage old_disk source \
+bench/failures/measure_failures.py --rate 10kHz filter large_blocks control storage old_disk source \
   selection scenarios/failures.toml                # 0.6 of the roofline
-bench/measure_failures.py --rate 8.7kHz partition  # 0.52
-bench/measure_failures.py --rate 12.5kHz kill      # 0.75
+bench/failures/measure_failures.py --rate 8.7kHz partition  # 0.52
+bench/failures/measure_failures.py --rate 12.5kHz kill      # 0.75
 ```
 
 Each group is one run of `scenarios/reference.toml`, with a window of 2 to 4 s for each failure.
@@ -230,13 +230,13 @@ checked under these faults, and [journal/failure-costs.md](failure-costs.md) has
 
 ## A whole fill
 
-The benchmark above printed eight columns, none of which was the time until new events are timely. `bench/failure_costs.py` now
+The benchmark above printed eight columns, none of which was the time until new events are timely. `bench/failures/failure_costs.py` now
 computes that, the dead time and the incomplete events from any finished run, so it also serves separate machines. The ledger has dead
 time only for each luminosity block, so it sums the gaps between triggers. In the run below, the rows add up to 9.90 s, and the ledger to 9.88 s.
 My first rule for a recovery tolerated three times the late fraction before the first fault. A baseline of 95% then made
 every recovery 0 s, so the tolerance is now capped at 4%.
 
-`bench/measure_fill.py` at 2552c5e, 600 s each, with clean audits. Other work kept all 32 cores busy.
+`bench/failures/measure_fill.py` at 2552c5e, 600 s each, with clean audits. Other work kept all 32 cores busy.
 
 | Sources | Late before the first failure | Dead time; limit 30.1 s | Incomplete; limit 2.5 s | Recorded | Rows within their limits |
 |--:|--:|--:|--:|--:|--:|

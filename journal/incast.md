@@ -48,7 +48,7 @@ Not solved: fragments of 100 kB against a 128 kB queue reach two thirds of the l
 On separate machines with jitter, the last signal alone proved wrong: spurious retransmissions collapsed the window. The readout's count now confirms it; see [scale-out.md](scale-out.md).
 
 ## Each mechanism by itself
-Goodput as a share of the links after the first second, and drops. Single runs of 5 s at 600 Hz offered, from `bench/measure_network.py 'mechanism/.*'`, at real-time priority on a 32-core virtual machine that was also compiling. Differences under 3 points are noise. "Alone" means BBR, a 200 ms timeout and nothing else; the adaptive window includes its halved blocks. These runs predate the confirmation of losses.
+Goodput as a share of the links after the first second, and drops. Single runs of 5 s at 600 Hz offered, from `bench/rates/measure_network.py 'mechanism/.*'`, at real-time priority on a 32-core virtual machine that was also compiling. Differences under 3 points are noise. "Alone" means BBR, a 200 ms timeout and nothing else; the adaptive window includes its halved blocks. These runs predate the confirmation of losses.
 
 | Variant | 64 kB queue | 1 MB queue | 128 kB queue, 2 ms round trip |
 |---|---|---|---|

@@ -34,7 +34,7 @@ of the current run is never declared lost: staged batches would be dropped as lo
 A restarted storage node stops its check at the first ledger file before which everything is pruned.
 Events that are still stored must be checked, so that part grows with them, in the background.
 
-`bench/measure_history.py`, in seconds, with no run pruned:
+`bench/data/measure_history.py`, in seconds, with no run pruned:
 
 | Runs | `summary` | `audit` | `copy` | Size of the copy, MB | `up` |
 |--:|--:|--:|--:|--:|--:|

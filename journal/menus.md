@@ -90,7 +90,7 @@ loaded 32-vCPU virtual machine:
 |---|---|---|
 | Before menus and forked workers (median of 5, alternating with the next row) | 4.5 | 8.9 |
 | With them (2748fad) | 4.1 | 9.0 |
-| `bench/measure_workers.py menus`: 3 paths, products on 1% of the events | 3.6 | 9.8 |
+| `bench/rates/measure_workers.py menus`: 3 paths, products on 1% of the events | 3.6 | 9.8 |
 | The same with 4,096 paths | 3.6 | 9.2 |
 | 4,096 paths, of which every event fires 50 prescaled ones and adds products | 7.4 | 8.4 |
 

@@ -7,10 +7,10 @@ today's figures. Fragments from the emulator, failures, clients and `cpu_bound` 
 ## Rated rates
 
 ```sh
-bench/compare_settings.py scenarios/production_filters.toml trigger.rate=1370Hz
-bench/compare_settings.py scenarios/production_tail.toml trigger.rate=22.7kHz
-bench/compare_settings.py scenarios/cpu_bound.toml trigger.rate=245Hz
-bench/compare_settings.py scenarios/production_filters.toml trigger.rate=760Hz \
+bench/rates/compare_settings.py scenarios/production_filters.toml trigger.rate=1370Hz
+bench/rates/compare_settings.py scenarios/production_tail.toml trigger.rate=22.7kHz
+bench/rates/compare_settings.py scenarios/cpu_bound.toml trigger.rate=245Hz
+bench/rates/compare_settings.py scenarios/production_filters.toml trigger.rate=760Hz \
   --set "fault=[{action='delay_responses',target='readout:17',delay='50ms',at='0s'}]"
 ```
 
@@ -34,7 +34,7 @@ accepted events, so 0.90 leaves little margin.
 event is decided, but a quarter of them late. These are single 15 s runs, so neither rate is rated.
 
 ```sh
-bench/compare_settings.py scenarios/production_farm.toml --set trigger.duration=15s \
+bench/rates/compare_settings.py scenarios/production_farm.toml --set trigger.duration=15s \
   trigger.rate=60kHz trigger.rate=100kHz
 ```
 
@@ -46,9 +46,9 @@ bench/compare_settings.py scenarios/production_farm.toml --set trigger.duration=
 ## Half load and overload
 
 ```sh
-bench/measure_failures.py --set trigger.duration=10s --rate 760Hz scenarios/production_filters.toml
-bench/measure_failures.py --set trigger.duration=10s --rate 12.6kHz scenarios/production_tail.toml
-bench/compare_settings.py scenarios/production_filters.toml --set trigger.duration=20s trigger.rate=1900Hz
+bench/failures/measure_failures.py --set trigger.duration=10s --rate 760Hz scenarios/production_filters.toml
+bench/failures/measure_failures.py --set trigger.duration=10s --rate 12.6kHz scenarios/production_tail.toml
+bench/rates/compare_settings.py scenarios/production_filters.toml --set trigger.duration=20s trigger.rate=1900Hz
 ```
 
 At half the slot ceiling, the median latency beyond an event's own selection time is 21 ms in
@@ -61,8 +61,8 @@ The [emulator](../docs/connect-your-detector.md) sends triggers and fragments ov
 Links are not throttled in these runs.
 
 ```sh
-bench/measure_detector.py production_filters --duration 60 --rate 1305 1305 1305
-bench/measure_detector.py many_sources --duration 10 --rate 3000 4000
+bench/failures/measure_detector.py production_filters --duration 60 --rate 1305 1305 1305
+bench/failures/measure_detector.py many_sources --duration 10 --rate 3000 4000
 ```
 
 | Case | Offered | Median, ms | p99.9, ms | Late events |
@@ -76,9 +76,9 @@ No run had dead time, and the outcomes and stored bytes matched the emulator's o
 ## Failures
 
 ```sh
-bench/measure_failures.py --scenario scenarios/production_filters.toml --rate 1096Hz farm
-bench/measure_failures.py --scenario scenarios/production_tail.toml --rate 18.2kHz farm
-bench/measure_workers.py failures --only fork
+bench/failures/measure_failures.py --scenario scenarios/production_filters.toml --rate 1096Hz farm
+bench/failures/measure_failures.py --scenario scenarios/production_tail.toml --rate 18.2kHz farm
+bench/rates/measure_workers.py failures --only fork
 ```
 
 The first two commands each take one run at 0.8 of the rated rate. No fault caused dead time. The table
@@ -99,7 +99,7 @@ In the third, a selection that takes 60 s to start crashes about once a second. 
 ## Transfer and subscription
 
 ```sh
-bench/measure_clients.py scenarios/production_filters.toml --set trigger.rate=1900Hz --set trigger.duration=20s
+bench/rates/measure_clients.py scenarios/production_filters.toml --set trigger.rate=1900Hz --set trigger.duration=20s
 ```
 
 `talvik transfer --follow` and one subscriber at 10 events a second cost no measurable throughput. In three
@@ -112,7 +112,7 @@ saturated pairs of f297126, the cluster built 1.503, 1.504 and 1.497 GB/s alone,
 of f297126 at each rate, so neither is rated.
 
 ```sh
-bench/compare_settings.py scenarios/reference.toml --set trigger.duration=8s trigger.rate=12kHz trigger.rate=30kHz
+bench/rates/compare_settings.py scenarios/reference.toml --set trigger.duration=8s trigger.rate=12kHz trigger.rate=30kHz
 ```
 
 | Offered | Built, GB/s | Dead time | p99.9, ms |

@@ -189,7 +189,7 @@ measurement with `sendfile` and a larger window, and does not reproduce it: it r
 ### Rated rate
 
 ```sh
-bench/step_rates.py scenarios/reference.toml --reference-khz ROOFLINE \
+bench/rates/step_rates.py scenarios/reference.toml --reference-khz ROOFLINE \
   --fractions 0.68 0.75 0.8 0.85 0.9 --start 0.8
 ```
 
@@ -215,11 +215,11 @@ finely, and needs no roofline.
 ### Other workloads
 
 ```sh
-bench/step_rates.py scenarios/thousand.toml --reference-khz ROOFLINE_580 --fractions 0.6
-bench/step_rates.py scenarios/small_fragments.toml --reference-khz 100 --fractions 1
-bench/step_rates.py scenarios/uneven.toml --reference-khz ROOFLINE --fractions 0.4 0.5 0.6 --start 0.4
-bench/step_rates.py scenarios/reference.toml --set cluster.filters=1500 --reference-khz ROOFLINE --fractions 0.8
-bench/measure_workloads.py --reference-khz 30 default_rate straggler no_straggler
+bench/rates/step_rates.py scenarios/thousand.toml --reference-khz ROOFLINE_580 --fractions 0.6
+bench/rates/step_rates.py scenarios/small_fragments.toml --reference-khz 100 --fractions 1
+bench/rates/step_rates.py scenarios/uneven.toml --reference-khz ROOFLINE --fractions 0.4 0.5 0.6 --start 0.4
+bench/rates/step_rates.py scenarios/reference.toml --set cluster.filters=1500 --reference-khz ROOFLINE --fractions 0.8
+bench/rates/measure_workloads.py --reference-khz 30 default_rate straggler no_straggler
 ```
 
 `ROOFLINE_580` has 580 receivers and 16 events per block. Each p99.9 is of one run, without dead time. A
@@ -239,7 +239,7 @@ rate that passes a short run can fail a 60 s run.
 The fullest filter held 210 MB without the straggler, and 170 MB with it.
 
 The next two sections are three 8 s runs each of 0b4bae1, whose blocks were half as large:
-`bench/measure_workloads.py --reference-khz ROOFLINE peak overload burst`.
+`bench/rates/measure_workloads.py --reference-khz ROOFLINE peak overload burst`.
 
 #### Overload
 

@@ -103,7 +103,7 @@ is most of an attempt, only idle filters get blocks until there is a backlog. Al
 faster than the farm, because the blocks of 38 to 46 events that fast ones got were among the latest.
 
 On 120 machines at 8.5 kHz, budgets of 80 and 60 ms gave a p99.9 of 228 and 203 ms. The default is 64 ms.
-With 50 ms, all three sizes were worse (`bench/scale_out.csv`). Not measured alone: equal blocks without
+With 50 ms, all three sizes were worse (`bench/rates/scale_out.csv`). Not measured alone: equal blocks without
 a flush timeout, taking idle filters in turn, and an earlier hedge of storage writes.
 
 ## The miss on 60 machines
@@ -224,7 +224,7 @@ machines, so compare their shares, not their rates.
 settings that met the definition, and passed once. Lower rates failed at other moments: 2.4 kHz in the
 first row, 2.0 kHz twice in the third, and 7.3 and 8.0 kHz in the last. Another set of 60 machines, with a
 roofline of 7.59 GB/s, failed at the lowest rate tried, 4.7 kHz: one readout machine had 29% steal time.
-`bench/scale_out.csv` has every run. Three things bound the rate:
+`bench/rates/scale_out.csv` has every run. Three things bound the rate:
 
 | Bound | Evidence |
 |---|---|
@@ -252,7 +252,7 @@ talvik up cluster.toml --host ADDRESS                # On each machine.
 talvik ctl start --config cluster.toml --duration 6s # Lets the pull windows grow; not counted.
 talvik ctl start --config cluster.toml --duration 60s
 talvik audit --config cluster.toml --run 2 --json    # The data stays on its hosts.
-bench/plot_scale_out.py                              # Draws bench/scale_out.csv.
+bench/rates/plot_scale_out.py                              # Draws bench/rates/scale_out.csv.
 ```
 
 Latencies are on the trigger's clock. The roofline is a plain TCP pull with checksums from the same

@@ -15,7 +15,7 @@ tails are upper bounds.
 
 ## Replacing a worker
 
-`bench/measure_workers.py failures`: 8 filters with 8 slots of 80 ms at 500 Hz (0.62 of the ceiling),
+`bench/rates/measure_workers.py failures`: 8 filters with 8 slots of 80 ms at 500 Hz (0.62 of the ceiling),
 a start-up of 60 s, and one crashing event a second, for 60 s.
 
 | Option | Dead time | Other events over 250 ms | p99.9 | Instances in a filter |
@@ -63,7 +63,7 @@ for each worker and makes the filter inherit the plug-in's orphans. Not built.
 
 The earlier guess was that a process for each slot would cost too much in page tables. It does not.
 
-| `bench/measure_workers.py cost`: filter CPU for one event | Processes | Threads |
+| `bench/rates/measure_workers.py cost`: filter CPU for one event | Processes | Threads |
 |---|---|---|
 | 8 slots of 80 ms (sleeping), 500 Hz | 300 us | 414 us |
 | 192 slots of 80 ms, 64 kB events, 3 kHz | 72 us | 127 us |

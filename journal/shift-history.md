@@ -23,7 +23,7 @@ plots and the uncommitted notices are still copied, since losing a second of the
 The queries read one summary for each run that they report. The current run has no summary file, so each storage
 node extends its index every 30 s. Otherwise the first query of a 10-hour run would read 3.6 million entries.
 
-`bench/measure_shift.py` gave these medians of 51 whole commands, in ms. It ran on a 32-core virtual machine with
+`bench/data/measure_shift.py` gave these medians of 51 whole commands, in ms. It ran on a 32-core virtual machine with
 a load average near 100, with runs of a fraction of a second.
 
 | Command | After 20 runs | After 1,000 runs |

@@ -1,14 +1,14 @@
 # Do memory and disk use stay level?
 
 **Problem.** A fill lasts ten hours, and no run with transfer and pruning had lasted more than minutes.
-`bench/measure_soak.py` takes such a run across event 2^32. The destination would grow by 36 GB an hour, so the
+`bench/data/measure_soak.py` takes such a run across event 2^32. The destination would grow by 36 GB an hour, so the
 script deletes each block's stream files once the block is pruned. Deleting them earlier would make the transfer
 write the block again, because a receipt needs unchanged files.
 
 ## An hour on a starved host
 
 ```sh
-bench/measure_soak.py scenarios/production_farm.toml --rate 40000 --set cluster.filters=64 \
+bench/data/measure_soak.py scenarios/production_farm.toml --rate 40000 --set cluster.filters=64 \
     --set selection.extra_time=5ms --set fragments.mean_size=1000B
 ```
 

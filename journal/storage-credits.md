@@ -21,7 +21,7 @@ each acknowledgement.
 
 ## Result
 
-`bench/storage_faults.toml` in the farm simulator; the time from verdict to commit of accepted events, as
+`bench/failures/storage_faults.toml` in the farm simulator; the time from verdict to commit of accepted events, as
 p99 / maximum in ms. The old writer is last in 456158f.
 
 | Fault | Least waiting | Credits |
@@ -76,7 +76,7 @@ of each figure is the commit.
 
 | Case | Past latency | Prediction |
 |---|---|---|
-| `bench/storage_faults.toml` | 12 / 19 | 12 / 18 |
+| `bench/failures/storage_faults.toml` | 12 / 19 | 12 / 18 |
 | The same, two of four nodes sync 12 and 40 ms late | 14 / 37 | 13 / 19 |
 | The same, two of four have links of 250 Mbit/s and 1 Gbit/s | 20 / 59 | 14 / 22 |
 | The same, all links 1 Gbit/s and 75% used | 30 / 102 | 32 / 92 |

@@ -21,7 +21,7 @@ The manager no longer waits for a readout's progress, so a request can arrive be
 With one readout 50 ms late, `production_filters.toml` at 760 Hz had a p50 of 140 ms instead of 99, and a p99.9 of 246 instead of 187. A shortened `straggler.toml` had a p99.9 of 129 ms, against 184 at cbf6d5c. Each is one run on an idle machine.
 
 ## Measurements of the first design
-cbf6d5c is a commit with the switch `filter.straggler_mitigation`. Single runs of `bench/measure_network.py 'straggler/.*'` on a shared 32-core virtual machine.
+cbf6d5c is a commit with the switch `filter.straggler_mitigation`. Single runs of `bench/rates/measure_network.py 'straggler/.*'` on a shared 32-core virtual machine.
 
 | Case | Mitigation on | Off |
 |---|---|---|

@@ -72,7 +72,7 @@ for ever.
 
 ## Speed
 
-`bench/measure_transfer.py`: 2.37 GB in 1 MB events, one disk for source and destination, on a 32-core
+`bench/data/measure_transfer.py`: 2.37 GB in 1 MB events, one disk for source and destination, on a 32-core
 machine with a load average of 30 to 70. Single runs, so the CPU time says more than the wall time.
 
 | Change, cumulative | Wall s, 1 / 4 jobs | CPU s, 4 jobs | Memory GB, 4 jobs |

@@ -18,7 +18,7 @@ limits every readout and filter. Over TCP it was 40 to 50 us of CPU time.
 | Wake-ups of an idle readout | 1 | 1 | 1 |
 | Passes over the bytes | 2 copies and a checksum | 3 copies and a checksum | 1 checksum |
 
-**Prototype.** `bench/pull_variants` (`--datagram-size`, `--send`, `--block-rate`), in us of CPU time for one
+**Prototype.** `bench/prototypes/pull_variants` (`--datagram-size`, `--send`, `--block-rate`), in us of CPU time for one
 response, sender + receiver, kernel included. These are the 1 s runs of the third of three rounds on a
 32-core virtual machine. Its host was busy during the first two: those agree in the first and third columns
 where the machine got its cores, but in the second column one of them had TCP ahead.
@@ -78,7 +78,7 @@ after its handshake, and exchanges frames in batches every 500 us. Small cluster
 
 ## Large blocks over TCP
 
-`bench/pull_variants` measures the alternatives
+`bench/prototypes/pull_variants` measures the alternatives
 without the rest of the system: 400 senders and 32 receivers on loopback, 2.5 kB fragments, a 4 MiB
 window, and the same work for each byte (write, CRC32C, `sendfile`, receive, CRC32C).
 

@@ -51,7 +51,7 @@ Three things followed that I had not foreseen:
 | A minimum distance between large events, in event numbers | My first idea, because it needs no new call. Nothing enforces it, and without beam all triggers are calibration, at distance 1. Not built |
 | A credit for each type, which the hardware enforces like the other credit | Chosen: `max_in_flight` and `set_type_credit`. It needs no new message |
 
-`bench/measure_detector.py calibration calibration_one_size --duration 10` takes runs from the emulator with
+`bench/failures/measure_detector.py calibration calibration_one_size --duration 10` takes runs from the emulator with
 4 sources, two of them partial, and 20 Hz of calibration. Each row is one run on a shared machine, and agrees with the emulator's log.
 
 | Sizes | Rate | Buffer | Dead time | Calibration events | Incomplete | p99.9 |

@@ -4,7 +4,7 @@
 time. Most of the rest was the TCP stack, `epoll_wait`, wake-ups and context switches: 200,000 a
 second.
 
-Figures are of `bench/compare_settings.py` on `scenarios/reference.toml`, three 4 s runs each, on a
+Figures are of `bench/rates/compare_settings.py` on `scenarios/reference.toml`, three 4 s runs each, on a
 32-vCPU EPYC (family 25) whose socket roofline was 13 to 17 GB/s. Compare only within a row.
 
 | change | without, GB/s | with, GB/s | decision |

@@ -1,4 +1,4 @@
-"""Incast and stragglers. Rates and latencies are measured by bench/measure_network.py."""
+"""Incast and stragglers. Rates and latencies are measured by bench/rates/measure_network.py."""
 
 import pytest
 

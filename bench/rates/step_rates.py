@@ -4,7 +4,7 @@
 Unlike `talvik bench`, it takes a bounded time, and judges any build by the same criteria.
 
 Example:
-    bench/step_rates.py scenarios/reference.toml --reference-khz 15 --fractions 0.6 0.75 0.8
+    bench/rates/step_rates.py scenarios/reference.toml --reference-khz 15 --fractions 0.6 0.75 0.8
 """
 
 import argparse

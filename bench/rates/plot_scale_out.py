@@ -42,7 +42,7 @@ def main() -> None:
     axes.set_ylim(bottom=0)
     axes.grid(alpha=0.3)
     axes.legend(loc="upper left")
-    figure.savefig(BENCH_DIRECTORY.parent / "docs/images/scale-out.png", dpi=100)
+    figure.savefig(BENCH_DIRECTORY.parents[1] / "docs/images/scale-out.png", dpi=100)
 
 
 if __name__ == "__main__":

@@ -2,8 +2,8 @@
 """Prints what each fault of a finished run cost: dead time, incomplete events and recovery time.
 
 Examples:
-    bench/failure_costs.py --config cluster.toml --run 3 filter=10 readout=20:22.4
-    bench/failure_costs.py --data /tier0 --run 1 manager=1799416800.25
+    bench/failures/failure_costs.py --config cluster.toml --run 3 filter=10 readout=20:22.4
+    bench/failures/failure_costs.py --data /tier0 --run 1 manager=1799416800.25
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Takes one audited run of each named workload of journal/rated-rate.md.
 
 Example:
-    bench/measure_workloads.py --reference-khz 15 peak overload straggler no_straggler
+    bench/rates/measure_workloads.py --reference-khz 15 peak overload straggler no_straggler
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Takes a run, then times the commands and restarts whose cost grows with the stored data.
 
 Example:
-    bench/measure_data_size.py scenarios/reference.toml --set selection.accept_fraction=0.1
+    bench/data/measure_data_size.py scenarios/reference.toml --set selection.accept_fraction=0.1
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Takes one audited run of a scenario for each variant, and prints one line per run.
 
 Example:
-    bench/compare_settings.py scenarios/reference.toml --set trigger.rate=40kHz \\
+    bench/rates/compare_settings.py scenarios/reference.toml --set trigger.rate=40kHz \\
         readout.zero_copy=true "readout.zero_copy=false manager.block_events=32"
 """
 

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = REPOSITORY / "build/bin/talvik"
 EXAMPLE = REPOSITORY / "examples/udp_detector"
 EXAMPLE_BUILD = REPOSITORY / "build/udp_detector"

@@ -2,7 +2,8 @@
 """Takes one run for each number of aggregators, and prints the managers' TCP segments a second.
 
 Example:
-    bench/measure_aggregators.py scenarios/production_farm.toml 0 10 --set trigger.duration=20s
+    bench/rates/measure_aggregators.py scenarios/production_farm.toml 0 10 \\
+        --set trigger.duration=20s
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Measures the cases of docs/network.md and appends one line for each to a JSON Lines file.
 
 Example:
-    bench/measure_network.py 'incast/.*' 'straggler/.*' --straggler-rate 20kHz
+    bench/rates/measure_network.py 'incast/.*' 'straggler/.*' --straggler-rate 20kHz
 """
 
 import argparse
@@ -16,7 +16,7 @@ from typing import Any, Iterator
 
 from compare_settings import take_run
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 RESULTS_PATH = ROOT / "build/network.jsonl"
 REPORT_KEYS = ["built_gb_per_s", "link_drops", "dead_time_fraction", "latency_ms", "incomplete",
                "reassigned", "peak_filter_bytes"]

@@ -15,7 +15,7 @@ from typing import Any
 
 from compare_settings import take_run
 
-SCENARIO = str(Path(__file__).parents[1] / "scenarios/crashing_selection.toml")
+SCENARIO = str(Path(__file__).parents[2] / "scenarios/crashing_selection.toml")
 HEALTHY = "selection.create_time=0s selection.crash_fraction=0 trigger.duration=10s"
 FAST = f"{HEALTHY} cluster.filters=4 trigger.rate=30kHz fragments.mean_size=200B"
 SPIN = ("selection.extra_time=50us selection.extra_time_mode=spin"

@@ -15,7 +15,7 @@ from typing import Any
 from compare_settings import take_run
 from step_rates import is_held, meets_criteria
 
-REPOSITORY = Path(__file__).resolve().parents[1]
+REPOSITORY = Path(__file__).resolve().parents[2]
 # On one host of 32 cores. Any other scenario runs at its own `trigger.rate`.
 BEST_KNOWN_RATES = {"cpu_bound": "245Hz", "production_filters": "1370Hz",
                     "production_tail": "22.7kHz", "reference": "12kHz", "thousand": "11kHz"}

@@ -2,7 +2,7 @@
 """Takes long runs across event 2^32 with transfer and pruning, and prints memory and disk use.
 
 Example:
-    bench/measure_soak.py scenarios/production_farm.toml --rate 80000 --minutes 60
+    bench/data/measure_soak.py scenarios/production_farm.toml --rate 80000 --minutes 60
 
 The stream files of each pruned block are deleted from the destination, as after a copy to tape.
 The exit status is 1 if a column grows, a node restarts, or the transfer or the audit fails. Two

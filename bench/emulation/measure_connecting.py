@@ -5,7 +5,7 @@ Each machine is a network namespace behind a router, and runs build/bin/connect_
 needs root, and must run in a network namespace of its own. See journal/connecting.md.
 
 Example:
-    unshare --net bench/measure_connecting.py --readouts 15 --readout-machines 1
+    unshare --net bench/emulation/measure_connecting.py --readouts 15 --readout-machines 1
 """
 
 import argparse
@@ -20,7 +20,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 BYTES_PER_SECOND = 250_000_000
 QUEUE_PACKETS = 1000
 CONTROL_MACHINES = 4

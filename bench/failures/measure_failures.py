@@ -4,7 +4,8 @@
 Each group of failures is one audited run, in which every failure has a window of its own.
 
 Example:
-    bench/measure_failures.py --scenario scenarios/production_filters.toml --rate 1.1kHz machines
+    bench/failures/measure_failures.py --scenario scenarios/production_filters.toml \\
+        --rate 1.1kHz machines
 """
 
 import argparse
@@ -15,8 +16,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from compare_settings import take_run
 from failure_costs import Fault, compute_costs, load_outcomes, print_costs
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "rates"))
+from compare_settings import take_run  # noqa: E402
 
 WARM_UP_SECONDS = 4
 

@@ -4,7 +4,7 @@
 Takes one run without these clients and one with them, and prints one line for each.
 
 Example:
-    PYTHONPATH=build/python bench/measure_clients.py scenarios/production_filters.toml \\
+    PYTHONPATH=build/python bench/rates/measure_clients.py scenarios/production_filters.toml \\
         --set trigger.rate=1900Hz --set trigger.duration=15s
 """
 

@@ -2,7 +2,7 @@
 """Measures the shift's tools: their time after many runs, and the CPU cost of a subscriber.
 
 Example:
-    PYTHONPATH=build/python bench/measure_shift.py --runs 1000
+    PYTHONPATH=build/python bench/data/measure_shift.py --runs 1000
 """
 
 import argparse
