@@ -23,13 +23,6 @@ struct TimedStateChange {
   }
 };
 
-/// The events from `event` on need the credit of `source`, which is masked now.
-struct MaskEnd {
-  SourceId source = 0;
-  EventNumber event = 0;
-  TALVIK_FIELDS(source, event)
-};
-
 /// The trigger is held for `source`, unless it is masked.
 struct FailedSource {
   SourceId source = 0;
@@ -59,13 +52,14 @@ struct TriggerControl {
   std::vector<TimedStateChange> state_changes;  ///< Those of LedgerState.
   Duration confirmed_age{};  ///< No other manager had committed anything this long ago.
   std::vector<FailedSource> failed_sources;
-  std::vector<MaskEnd> mask_ends;
-  /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
+  std::vector<SourceId> unmask_sources;  ///< They are masked, but triggers need their credit.
+  /// Identifies the unmask commands that wait for the limit to include those sources. 0 if none
+  /// does.
   uint64_t unmask_id = 0;
   std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
-                has_seen_start, state_changes, confirmed_age, failed_sources, mask_ends, unmask_id,
-                storage_limit)
+                has_seen_start, state_changes, confirmed_age, failed_sources, unmask_sources,
+                unmask_id, storage_limit)
 };
 
 }  // namespace talvik

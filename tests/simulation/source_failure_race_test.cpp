@@ -895,6 +895,24 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskWithScheduledUnmask) {
   expect_end_of_stall(first_event);
 }
 
+TEST_P(SourceFailureRace, StopRunBeforeScheduledUnmaskOfReadoutThatNoFilterReaches) {
+  start_hardware();
+  mask_until(1'000'000);
+  wait_for_events(200);
+  set_blocked(Role::kFilter, true);
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kFilter) restart_node(node, StopMode::kKill);
+  }
+  create_backlog();
+  execute_command(*cluster, {Command::kStop});
+  simulator.run_for(1500ms);
+  command_filters(Command::kUndrain);
+  wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_FALSE(is_masked(kReadout1));
+  set_blocked(Role::kFilter, false);
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, DecideBacklogBeforeShortMask) {
   stall_run_by_blocking_filters();
   const EventNumber first_event = get_status().readouts[1].status.resolved_below;

@@ -15,7 +15,6 @@ constexpr Duration kDrainTime = 30ms;
 // Between two probes of one overdue readout, and of any readouts.
 constexpr Duration kProbeInterval = 30ms;
 constexpr Duration kProbeSpacing = 2ms;
-constexpr EventNumber kNoMaskEnd = UINT64_MAX;
 // Limits the announcements to 10,000 a second, whatever the number of readouts
 // (journal/readout-reports.md).
 constexpr Duration kIntervalPerReceiver = 100us;
@@ -66,7 +65,7 @@ void Broadcaster::exclude_sources(const ManagerStatus& status) {
     Link& link = links_[source];
     link.down =
         source >= status.source_count || std::ranges::binary_search(status.down_sources, source);
-    link.mask_end = std::ranges::binary_search(status.masked_sources, source) ? kNoMaskEnd : 0;
+    link.is_masked = std::ranges::binary_search(status.masked_sources, source);
     link.is_unneeded = source >= status.source_count ||
                        std::ranges::binary_search(status.unneeded_sources, source);
     link.failure.reset();
@@ -75,8 +74,8 @@ void Broadcaster::exclude_sources(const ManagerStatus& status) {
   for (const FailedSource failure : status.trigger->failed_sources) {
     if (failure.source < links_.size()) links_[failure.source].failure = failure;
   }
-  for (const auto [source, event] : status.trigger->mask_ends) {
-    if (source < links_.size()) links_[source].mask_end = std::min(links_[source].mask_end, event);
+  for (const SourceId source : status.trigger->unmask_sources) {
+    if (source < links_.size()) links_[source].is_masked = false;
   }
 }
 
@@ -122,7 +121,7 @@ Time Broadcaster::send_triggers(Time now) {
   return kNever;
 }
 
-std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_event, Time now) {
+std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
   detect_stall(now);
   listening_time_ = get_listening_time(now);
   check_time_ = now;
@@ -134,9 +133,9 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_ev
   for (size_t source = 0; source < links_.size(); ++source) {
     check_link(source, now);
     const Link& link = links_[source];
-    is_awaiting_heartbeat_ |= link.limit && link.timeout_listening_time && !link.is_unresponsive &&
-                              link.mask_end <= next_event && !link.down;
-    if (link.mask_end > next_event) continue;
+    if (link.is_masked) continue;
+    is_awaiting_heartbeat_ |=
+        link.limit && link.timeout_listening_time && !link.is_unresponsive && !link.down;
     required_count += link.down ? 0 : 1;
     reconnecting_count += link.is_reconnecting && !link.down ? 1 : 0;
     if (!link.has_failed()) continue;
@@ -189,18 +188,9 @@ Broadcaster::Limit Broadcaster::get_limit() const {
   Limit lowest{0};
   for (size_t source = 0; source < links_.size(); ++source) {
     const Link& link = links_[source];
-    if (link.down || link.mask_end == kNoMaskEnd) continue;
-    const std::optional<EventNumber> limit =
-        link.mask_end > link.limit.value_or(0) ? link.mask_end : link.limit;
-    if (!lowest.source || limit < lowest.end_event) lowest = {limit, static_cast<SourceId>(source)};
-  }
-  return lowest;
-}
-
-EventNumber Broadcaster::find_next_hold(EventNumber next_event) const {
-  EventNumber lowest = UINT64_MAX;
-  for (const Link& link : links_) {
-    if (link.has_failed() && link.mask_end > next_event) lowest = std::min(lowest, link.mask_end);
+    if (link.down || link.is_masked) continue;
+    if (!lowest.source || link.limit < lowest.end_event)
+      lowest = {link.limit, static_cast<SourceId>(source)};
   }
   return lowest;
 }
@@ -213,12 +203,12 @@ std::optional<SourceId> Broadcaster::find_awaited_source() const {
   return std::nullopt;
 }
 
-std::optional<SourceId> Broadcaster::find_unanswered_source(EventNumber next_event) const {
+std::optional<SourceId> Broadcaster::find_unanswered_source() const {
   std::optional<SourceId> unanswered_source;
   for (size_t source = 0; source < links_.size(); ++source) {
     if (links_[source].limit || links_[source].is_unneeded) continue;
     unanswered_source = static_cast<SourceId>(source);
-    if (!is_masked(source, next_event)) break;
+    if (!links_[source].is_masked) break;
   }
   return unanswered_source;
 }
@@ -234,7 +224,7 @@ EventNumber Broadcaster::find_first_requested_event() const {
 EventNumber Broadcaster::get_released_below() const {
   EventNumber lowest = UINT64_MAX;
   for (const Link& link : links_) {
-    if (!link.down && link.mask_end != kNoMaskEnd)
+    if (!link.down && !link.is_masked)
       lowest = std::min(lowest, link.limit ? link.released_below : 0);
   }
   return lowest;

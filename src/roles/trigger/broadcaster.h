@@ -49,26 +49,20 @@ class Broadcaster {
   /// time for the next call.
   Time send_triggers(Time now);
 
-  /// Call it on each poll of the device, which has fired the events below `next_event`.
-  std::optional<Hold> check_readouts(EventNumber next_event, Time now);
+  /// Call it on each poll of the device.
+  std::optional<Hold> check_readouts(Time now);
   /// True if the last check_readouts, after a stall of this process, could not yet tell whether a
   /// readout has failed during that stall. No trigger may be scheduled until it can.
   bool is_awaiting_heartbeat() const { return is_awaiting_heartbeat_; }
 
   Limit get_limit() const;
-  bool is_unresponsive(SourceId source) const { return links_[source].is_unresponsive; }
-  /// Returns the first event after `next_event` at which the mask of a failed source ends, so that
-  /// a hold begins, or UINT64_MAX.
-  EventNumber find_next_hold(EventNumber next_event) const;
   /// Returns a readout that has not answered the query, is not down, and is unmasked for some
   /// undecided or future event.
   std::optional<SourceId> find_awaited_source() const;
   /// Returns a readout that has not answered the query, and is unmasked for some undecided or
-  /// future event. Prefers one that is unmasked for `next_event`.
-  std::optional<SourceId> find_unanswered_source(EventNumber next_event) const;
-  bool is_masked(SourceId source, EventNumber next_event) const {
-    return links_[source].mask_end > next_event;
-  }
+  /// future event. Prefers one that is unmasked now.
+  std::optional<SourceId> find_unanswered_source() const;
+  bool is_masked(SourceId source) const { return links_[source].is_masked; }
   /// Returns the lowest trigger that the last credit of a needed readout asks for, or UINT64_MAX.
   EventNumber find_first_requested_event() const;
   /// No readout of get_limit holds a large fragment of a lower event.
@@ -81,7 +75,7 @@ class Broadcaster {
     bool connected = false;
     bool down = false;
     bool is_unneeded = false;               // See ManagerStatus::unneeded_sources.
-    EventNumber mask_end = 0;               // The lower events need no credit of this readout.
+    bool is_masked = false;                 // Triggers fire without its credit.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
     EventNumber announcement_limit = 0;

@@ -273,8 +273,7 @@ void Trigger::request_announcements(SourceId source) {
 // no earlier event is undecided. Returns the readout for which it waits.
 std::optional<SourceId> Trigger::recover_announcements() {
   AnnouncementRecovery& announcements = run_.announcements;
-  const EventNumber next_event = run_.driver->get_next_event();
-  const std::optional<SourceId> source = broadcaster_.find_unanswered_source(next_event);
+  const std::optional<SourceId> source = broadcaster_.find_unanswered_source();
   if (!source || !device_.is_software()) {
     announcements.finish_waiting(device_.is_software() ? 0 : UINT64_MAX);
     return std::nullopt;
@@ -283,7 +282,7 @@ std::optional<SourceId> Trigger::recover_announcements() {
   const EventNumber first_requested_event = broadcaster_.find_first_requested_event();
   const EventNumber unknown_event =
       announcements.accept_known_events(first_requested_event, status.released);
-  const bool is_dispensable = broadcaster_.is_masked(*source, next_event) ||
+  const bool is_dispensable = broadcaster_.is_masked(*source) ||
                               status.state >= RunState::kDraining || run_.driver->is_finished();
   if (!is_dispensable || status.decided_below < unknown_event) return source;
   announcements.finish_waiting(first_requested_event);
@@ -303,21 +302,15 @@ void Trigger::poll_device(Time now) {
   // No trigger after a lost record can be announced yet, so even a masked readout ends the credit.
   if (awaited_source && run_.announcements.has_pending_spans())
     credit = {std::nullopt, awaited_source};
-  const auto hold = broadcaster_.check_readouts(driver.get_next_event(), now);
+  const auto hold = broadcaster_.check_readouts(now);
   if (!hold && broadcaster_.is_awaiting_heartbeat()) {
     poll_time_ = now + kHeartbeatPollInterval;
     return;
   }
-  // The credit ends with the mask of an unresponsive readout. Hardware with a busy level stops
-  // before that event, so no hold begins. Its margin is taken to be at most 1 s of triggers.
-  const EventNumber margin_end = driver.get_next_event() + static_cast<uint64_t>(settings_.rate);
-  const bool is_mask_limited =
-      !hold && driver.is_busy() && credit.source && broadcaster_.is_unresponsive(*credit.source) &&
-      credit.end_event <= std::min(margin_end, run_.storage_limit.end_event);
   BusyCause cause = run_.cause_finder.find_cause(
       {.manager = manager_,
        .credit = credit,
-       .hold = is_mask_limited ? Broadcaster::Hold{{BusyCause::kReadout, *credit.source}} : hold,
+       .hold = hold,
        .tick = settings_.tick,
        .is_resyncing =
            state.is_resync_requested || (!has_queried && broadcaster_.get_resync_count()),
@@ -356,8 +349,7 @@ void Trigger::poll_device(Time now) {
                                             run_.previous_clock.get_run_time(now),
                                             run_.is_start_age_measured,
                                             is_storage_limited && storage.cause,
-                                            hold.has_value(),
-                                            is_mask_limited};
+                                            hold.has_value()};
   poll_time_ = now + driver.poll_device(conditions, now);
   if (device_.is_software() || now >= flush_time_) {
     flush_time_ = now + settings_.tick;
@@ -418,9 +410,6 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
 // triggers that fire until it takes effect are safe.
 EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit,
                                 Time now) {
-  // Hardware with a busy level stops before its limit, and would never reach the hold.
-  if (!run_.driver->is_busy())
-    limit = std::min(limit, broadcaster_.find_next_hold(run_.driver->get_next_event()));
   if (!hold || !hold->test_limit || manager_.get_status().state != RunState::kRunning) {
     run_.test_triggers.restart_interval(now);
     return hold ? 0 : limit;

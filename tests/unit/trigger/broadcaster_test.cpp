@@ -88,7 +88,7 @@ TEST_F(BroadcasterTest, probe_a_readout_while_its_heartbeat_is_overdue) {
   Time now;
   const auto check_for = [&](Duration duration) {
     for (const Time end_time = now + duration; now < end_time; now += 1ms)
-      EXPECT_FALSE(broadcaster.check_readouts(0, now));
+      EXPECT_FALSE(broadcaster.check_readouts(now));
   };
   broadcaster.handle_connect(0);
   broadcaster.handle_credit(0, {.run = 1, .limit = 20, .needs_triggers = false}, now);
@@ -99,9 +99,9 @@ TEST_F(BroadcasterTest, probe_a_readout_while_its_heartbeat_is_overdue) {
 
   // The probe is refused. A new connection alone does not end the hold.
   broadcaster.handle_disconnect(0);
-  EXPECT_TRUE(broadcaster.check_readouts(0, now));
+  EXPECT_TRUE(broadcaster.check_readouts(now));
   broadcaster.handle_connect(0);
-  EXPECT_TRUE(broadcaster.check_readouts(0, now));
+  EXPECT_TRUE(broadcaster.check_readouts(now));
   broadcaster.handle_credit(0, {.run = 1, .limit = 20, .needs_triggers = false}, now);
   check_for(1ms);
 }

@@ -160,7 +160,7 @@ IndexList SourceRecovery::list_due_unmasks(EventNumber event) const {
 bool SourceRecovery::may_end_scheduled_mask(SourceId source, const Step& step) const {
   // An unmask would revoke the deadline of the events that wait for an unreachable readout.
   if (sources_.has_backlog_before_mask(source)) return false;
-  IndexList other_sources = ledger_.get_masked_sources(step.next_trigger);
+  IndexList other_sources(ledger_.get_masked_sources(step.next_trigger));
   std::erase(other_sources, source);
   return (!ledger_.is_down(source) && sources_.is_in_contact(source, step.trigger, step.now)) ||
          !may_mask(source, other_sources, step.now);
@@ -357,10 +357,10 @@ bool SourceRecovery::collect_unmasks(IndexList sources, const Step& step) {
 
 // A mask with a scheduled end does not last into the next run.
 bool SourceRecovery::collect_final_unmasks(const Step& step) const {
-  IndexList sources = list_due_unmasks(SourceMask::kOpen - 1);
-  std::erase_if(sources, [this](SourceId id) { return sources_.has_backlog_before_mask(id); });
-  if (sources.empty()) return false;
+  const IndexList sources = list_due_unmasks(SourceMask::kOpen - 1);
   const EventNumber event = find_triggered_end(ledger_, step.trigger);
+  // A filter that cannot reach an unmasked readout takes no events.
+  if (sources.empty() || ledger_.decided_below < event) return false;
   for (const SourceId source : sources)
     step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kUnmask, event});
   add_notice(step, Severity::kNotice, "source_unmasked", sources,

@@ -28,7 +28,7 @@ class SourceRecovery {
   /// Completes a requested resync if it can, and otherwise logs what that waits for. See
   /// collect_resync.
   void collect_reset(const TriggerStatus& trigger, Duration run_time, Records& records);
-  /// Sets `failed_sources`, `mask_ends` and `unmask_id`.
+  /// Sets `failed_sources`, `unmask_sources` and `unmask_id`.
   void fill_control(TriggerControl& control, const TriggerStatus& trigger) const;
 
  private:

@@ -21,11 +21,12 @@ UnmaskHandshake::State UnmaskHandshake::request_credit(const std::vector<SourceI
 }
 
 void UnmaskHandshake::fill_control(TriggerControl& control, EventNumber next_trigger) const {
+  control.unmask_sources = sources_;
+  // `next_trigger` may lag behind the end of a mask.
   for (const SourceId source : ledger_.get_masked_sources(next_trigger)) {
-    const EventNumber end_event = ledger_.find_mask_end(source, next_trigger);
-    if (end_event != SourceMask::kOpen) control.mask_ends.push_back({source, end_event});
+    if (ledger_.find_mask_end(source, next_trigger) != SourceMask::kOpen)
+      control.unmask_sources.push_back(source);
   }
-  for (const SourceId source : sources_) control.mask_ends.push_back({source, 0});
   control.unmask_id = sources_.empty() ? 0 : id_;
 }
 

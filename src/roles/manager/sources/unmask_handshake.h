@@ -23,7 +23,7 @@ class UnmaskHandshake {
   /// Call it once no unmask waits or is being committed.
   void clear_request() { sources_.clear(); }
   bool has_request() const { return !sources_.empty(); }
-  /// Sets `mask_ends` and `unmask_id`. `next_trigger` is that of find_next_trigger.
+  /// Sets `unmask_sources` and `unmask_id`. `next_trigger` is that of find_next_trigger.
   void fill_control(TriggerControl& control, EventNumber next_trigger) const;
 
  private:
