@@ -45,11 +45,15 @@ inline TriggerInterval create_start_interval(Duration start_delay, Duration paus
   return interval;
 }
 
-/// Returns the dead share of `active_time`, or 0 if there is none.
+/// Returns 0 if there is no `active_time`.
+inline double compute_time_share(Duration time, Duration active_time) {
+  if (active_time <= Duration::zero()) return 0;
+  return std::clamp(to_seconds(time) / to_seconds(active_time), 0.0, 1.0);
+}
+
 inline double compute_dead_time_fraction(const std::vector<DeadTime>& dead_times,
                                          Duration active_time) {
-  if (active_time <= Duration::zero()) return 0;
-  return std::clamp(to_seconds(sum_dead_times(dead_times)) / to_seconds(active_time), 0.0, 1.0);
+  return compute_time_share(sum_dead_times(dead_times), active_time);
 }
 
 }  // namespace talvik

@@ -27,21 +27,23 @@ uint64_t count_masked_rejections(const BlockOutcome& outcome) {
 
 RecordedFraction compute_recorded_fraction(const OutcomeCounts& counts,
                                            uint64_t masked_rejected_count, uint64_t vetoed_count,
-                                           const std::vector<DeadTime>& dead_times) {
+                                           const std::vector<DeadTime>& dead_times,
+                                           double uncounted_share) {
   const uint64_t selected_count = counts.accepted + counts.rejected;
   const uint64_t offered_count = selected_count + counts.incomplete + vetoed_count;
-  if (offered_count == 0) return {};
   const auto get_share = [&](uint64_t count) {
-    return static_cast<double>(count) / static_cast<double>(offered_count);
+    return static_cast<double>(count) / static_cast<double>(std::max<uint64_t>(offered_count, 1)) *
+           (1 - uncounted_share);
   };
+  const double dead_share = get_share(vetoed_count) + uncounted_share;
   RecordedFraction result{
-      get_share(selected_count - masked_rejected_count),
+      offered_count > 0 ? get_share(selected_count - masked_rejected_count) : 1 - uncounted_share,
       {{"incomplete", get_share(counts.incomplete)}, {"masked", get_share(masked_rejected_count)}}};
   if (const double dead_seconds = to_seconds(sum_dead_times(dead_times)); dead_seconds > 0) {
     for (const auto& [reason, seconds] : group_dead_times(dead_times, &BusyCause::get_reason_name))
-      result.unrecorded[reason] = get_share(vetoed_count) * seconds / dead_seconds;
+      result.unrecorded[reason] = dead_share * seconds / dead_seconds;
   } else {
-    result.unrecorded["unknown"] = get_share(vetoed_count);
+    result.unrecorded["unknown"] = dead_share;
   }
   std::erase_if(result.unrecorded, [](const auto& element) { return element.second == 0; });
   return result;

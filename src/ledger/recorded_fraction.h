@@ -19,8 +19,11 @@ struct RecordedFraction {
 
 /// Events without an outcome count for neither side. `masked_rejected_count` is a part of
 /// `counts.rejected`. The reasons share `vetoed_count` in proportion to their `dead_times`.
+/// `uncounted_share` is the share of the run's active time that was dead without a count of its
+/// vetoes. It is taken to have the same share of the offered triggers.
 RecordedFraction compute_recorded_fraction(const OutcomeCounts& counts,
                                            uint64_t masked_rejected_count, uint64_t vetoed_count,
-                                           const std::vector<DeadTime>& dead_times);
+                                           const std::vector<DeadTime>& dead_times,
+                                           double uncounted_share = 0);
 
 }  // namespace talvik

@@ -88,8 +88,10 @@ RecordedFraction get_recorded_fraction(const ClusterStatus& status) {
   const TriggerStatus& trigger = status.trigger.status;
   if (is_run_in_progress(status) && !trigger.run_time && !trigger.disk_error.empty())
     return {.recorded = std::numeric_limits<double>::quiet_NaN()};
-  return compute_recorded_fraction(status.counts, status.masked_rejected_count, status.vetoed,
-                                   status.dead_times);
+  const TriggerInterval times = estimate_run_times(status);
+  return compute_recorded_fraction(
+      status.counts, status.masked_rejected_count, status.vetoed, times.dead_times,
+      compute_time_share(status.uncounted_time + status.unreported_time, get_active_time(times)));
 }
 
 }  // namespace talvik

@@ -71,6 +71,10 @@ TEST_F(DiagnosisTest, count_unreported_time_as_dead) {
   status_.unreported_time = 1s;
   history_->add_status(status_, now_ + 1s, 1);
   EXPECT_EQ(get_dead_time_fraction(status_), 0.25);
+  status_.counts = {.rejected = 3000};
+  status_.vetoed = 0;
+  EXPECT_EQ(get_recorded_fraction(status_).recorded, 0.75);
+  EXPECT_EQ(get_recorded_fraction(status_).unrecorded.at("trigger"), 0.25);
   EXPECT_EQ(history_->get_samples().back().dead_time_fraction, 1);
 }
 
