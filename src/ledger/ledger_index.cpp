@@ -194,6 +194,16 @@ void LedgerIndexBuilder::add_entry(const LedgerEntry& entry, LedgerPosition posi
     if (std::holds_alternative<OperatorAction>(record)) continue;
     std::visit([this](const auto& alternative) { this->add_record(alternative); }, record);
   }
+  // A deletion replaces the action that has announced it.
+  if (const auto* action =
+          entry.records.empty() ? nullptr : std::get_if<OperatorAction>(entry.records.data())) {
+    RunIndex* run = find_history(action->run);
+    if (run != nullptr && !run->actions.empty() &&
+        run->actions.back().command == kPreparationPrefix + action->command) {
+      run->actions.pop_back();
+      run->action_positions.pop_back();
+    }
+  }
   // A transfer's action for each luminosity block would hide the operators'. Before version 4, a
   // transfer had no receipt.
   if (has_progress || (prunes_blocks && (has_receipt || entry.version < 4))) return;

@@ -5,6 +5,9 @@
 
 namespace talvik {
 
+/// Precedes the OperatorAction::command of a deletion in the entry that announces it.
+inline constexpr const char* kPreparationPrefix = "prepare ";
+
 /// Storage nodes delete the batches of `run` whose first event is below `end_event`. Those hold
 /// only events of the first `block_count` luminosity blocks.
 struct LuminosityBlockPrune {
@@ -20,6 +23,8 @@ struct LuminosityBlockPrune {
 void add_block_prune(std::vector<LuminosityBlockPrune>& sums, const LuminosityBlockPrune& prune);
 /// Returns a prune of no block if `run` has none.
 LuminosityBlockPrune get_block_prune(const std::vector<LuminosityBlockPrune>& sums, RunNumber run);
+
+std::vector<EventInterval> create_block_set(const std::vector<uint32_t>& blocks);
 
 /// Luminosity blocks that were transferred without some kept events. A later EventRecovery or
 /// DeletionReceipt revokes it for the blocks that it covers.

@@ -70,6 +70,8 @@ def test_refuse_a_deletion_after_its_expiry(cluster):
     check_not_pruned(cluster)
     assert post_prune(status["epoch"], 1000) == 200
     assert post_prune(status["epoch"], 0) == 200  # A repetition of a committed request.
+    log = cluster.call("log", "--config", cluster.config_path).stdout
+    assert "prune 1" in log and "prepare" not in log
     assert read_summary(cluster)["pruned"]
 
 

@@ -312,8 +312,9 @@ void Cluster::send_command(const Command& command) {
     pending_requests_.erase(request_id);
     simulator_.require(!needs_refusal || result.status == CommandResult::kRefused,
                        "unproven deletion: request_id={} has no receipt", request_id);
-    simulator_.require(result.status == CommandResult::kRefused || checker_.has_request(request_id),
-                       "uncommitted command: request_id={} was confirmed", request_id);
+    simulator_.require(
+        result.status != CommandResult::kCommitted || checker_.has_request(request_id),
+        "uncommitted command: request_id={} was confirmed", request_id);
   };
   host.process.post(0ns, [this, &host, command = command, handle_result](Time now) mutable {
     command.unix_time_ns = (kInitialUnixTime + simulator_.get_time()).count();

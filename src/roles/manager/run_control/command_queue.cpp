@@ -84,6 +84,14 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
       refuse_first(*reason);
       continue;
     }
+    // A write to the log cannot be withdrawn, and can commit after any deadline. So a deletion is
+    // written only after the entry that announces it has committed in time.
+    if (command.deadline != kNever && !std::exchange(pending_.front().is_prepared, true)) {
+      records.emplace_back(OperatorAction{ledger_.run, command.unix_time_ns, 0,
+                                          kPreparationPrefix + describe_command(command),
+                                          command.user, command.comment});
+      return true;
+    }
     if (command.kind != Command::kRecordNotices) {
       records.emplace_back(OperatorAction{
           ledger_.run + (command.kind == Command::kStart ? 1 : 0), command.unix_time_ns,

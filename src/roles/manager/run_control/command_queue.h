@@ -39,6 +39,7 @@ class CommandQueue {
     Command command;
     Callback callback;
     bool is_committed = false;  // A `prescale` that waits for its luminosity block.
+    bool is_prepared = false;   // An entry has announced this deletion.
   };
   struct Refusal {
     uint64_t request_id = 0;
