@@ -267,6 +267,22 @@ TEST_F(StorageNodeTest, archive_after_restart_without_space_for_second_ledger_fi
   EXPECT_GT(durable.open_file(get_ledger_file_path(0), OpenMode::kReadOnly)->get_size(), file_size);
 }
 
+TEST_F(StorageNodeTest, repair_ledger_file_without_space_for_second_one) {
+  cluster.commit_empty_entries(kLedgerFileEntries + 10);
+  expect_convergence();
+  cluster.kill_node(0);
+  MemoryFileSystem& disk = cluster.get_disk(0);
+  const std::string path = get_ledger_file_path(0);
+  const Bytes expected = disk.get_files().at(path)->contents;
+  const auto file = disk.open_file(path, OpenMode::kExisting);
+  file->write(expected.size() / 2, view_text("damage"));
+  file->sync();
+  disk.capacity_bytes -= disk.get_free_bytes() - expected.size() / 2;
+  cluster.start_node(0);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return disk.get_durable_files().at(path)->durable == expected; }));
+}
+
 TEST_F(StorageNodeTest, restore_empty_disk_from_peers) {
   store_history();
   cluster.replace_disk(1);

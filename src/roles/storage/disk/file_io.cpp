@@ -90,10 +90,11 @@ void replace_ledger_file(FileSystem& disk, uint64_t file_index, ByteView content
   } catch (const std::system_error& error) {
     if (!is_disk_full(error)) throw;
     disk.remove_file(get_replacement_path(path));
-    // An interrupted write in place is harmless only if it changes no existing byte.
+    // An interrupted write in place is harmless if it changes no byte before the first damage.
     const Bytes existing = read_ledger_file(disk, file_index);
-    const size_t common_size = std::min(existing.size(), contents.size());
-    if (common_size == 0 ||
+    const std::optional<LedgerFile> parsed = parse_ledger_file(existing, file_index);
+    const size_t common_size = std::min(parsed ? parsed->valid_size : 0, contents.size());
+    if (existing.empty() ||
         !std::ranges::equal(ByteView(existing).first(common_size), contents.first(common_size))) {
       throw;
     }
