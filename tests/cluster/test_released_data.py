@@ -164,6 +164,7 @@ def test_transfer_and_retire_runs_of_a_release_without_transfer(five_runs):
     five_runs.wait_for_status(lambda status: status["settled"])
     destination = five_runs.directory / "tier-0"
     remote = ["--config", five_runs.config_path]
+    five_runs.call("format", "--destination", destination)
     output = five_runs.call("transfer", destination, *remote, *PRUNE_AND_RETIRE).stdout
     assert "run=4 is retired" in output
     for run in (1, 3, 4):
@@ -214,6 +215,24 @@ def test_mark_continued_directories_so_that_released_builds_refuse_them(transfer
                             path.read_text())
 
 
+@pytest.mark.parametrize("five_runs", ["release-cbf6d5c.tar.xz"], indirect=True)
+def test_lock_the_first_release_out_of_continued_archives(five_runs):
+    """That build reads no label. It opens the last ledger file first, and waits while it cannot."""
+    five_runs.up({"cluster.storage_nodes": 3})
+    five_runs.wait_for_status(lambda status: status["settled"])
+    five_runs.down()
+    for index in range(3):
+        with pytest.raises(IsADirectoryError):
+            max(five_runs.data_directory.glob(f"storage-{index}/ledger/*/*.tvl")).open("r+b")
+    five_runs.audit()
+
+
+def format_unrecorded_destination(cluster):
+    """The ledgers of later releases than 92b5397 record the destination, which is then adopted."""
+    if not (cluster.directory / "tier-0/.talvik-destination").read_text():
+        cluster.call("format", "--destination", cluster.directory / "tier-0")
+
+
 def test_continue_released_transfer_without_writing_its_files_again(transferred_runs):
     cluster = transferred_runs
     destination = cluster.directory / "tier-0"
@@ -222,6 +241,8 @@ def test_continue_released_transfer_without_writing_its_files_again(transferred_
     cluster.wait_for_status(lambda status: status["settled"])
     take_run(cluster, 100)
     options = ["--config", cluster.config_path, *PRUNE_AND_RETIRE]
+    format_unrecorded_destination(cluster)
+    cluster.call("format", "--destination", cluster.directory / "mount-point")
     refused = cluster.call("transfer", cluster.directory / "mount-point", "--run", 4, *options,
                            check=False)
     assert refused.returncode == 1 and "is mounted" in refused.stderr
@@ -248,6 +269,7 @@ def test_list_no_released_block_with_a_selection_error_after_its_retirement(tran
     assert all(expected)
     cluster.up(TRANSFER_SETTINGS)
     cluster.wait_for_status(lambda status: status["settled"])
+    format_unrecorded_destination(cluster)
     cluster.call("transfer", cluster.directory / "tier-0", "--config", cluster.config_path,
                  *PRUNE_AND_RETIRE)
     wait_until(lambda: list_good_blocks() == expected)
