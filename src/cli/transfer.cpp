@@ -6,6 +6,7 @@
 #include "config/load.h"
 #include "config/membership.h"
 #include "deploy/data_directory.h"
+#include "offline/reader/pending_losses.h"
 #include "offline/transfer/durable_destination.h"
 #include "service/control/client.h"
 
@@ -54,6 +55,20 @@ bool try_command(ControlClient& client, Command command) {
       throw std::runtime_error(
           fmt::format("the ledger does not record that {}: {}", command.comment, error.what()));
     }
+  }
+  return true;
+}
+
+/// The TransferOptions::try_command of the stopped cluster in `directory`, which may be read-only.
+bool keep_loss_report(const std::filesystem::path& directory, const Command& command) {
+  try {
+    for (const uint32_t block : command.lost_blocks)
+      add_pending_loss(directory, command.run, block);
+    for (const uint32_t block : command.recovered_blocks)
+      remove_pending_loss(directory, command.run, block);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "talvik: warning: the cluster does not know that run={} {}: {}\n",
+               command.run, command.comment, error.what());
   }
   return true;
 }
@@ -141,6 +156,7 @@ int run_transfer(Arguments arguments) {
     throw InputError("--follow and --prune need a running cluster, or --config CLUSTER_FILE");
   } else {
     read_members(options, data.directory);
+    options.try_command = std::bind_front(keep_loss_report, data.directory);
   }
   options.submit_command = [&](const Command& command) { submit_command(*client, command); };
   options.submit_deletion = [&](const Command& command, const ReceiptCheck& check_receipt) {
@@ -196,6 +212,11 @@ SubcommandAction define_transfer(CLI::App& parser) {
                 "Omit and list the events that have no good copy")
       ->needs("--run")
       ->excludes("--follow");
+  parser
+      .add_option("--give-up", options.given_up,
+                  "A storage:N that cannot answer, and whose events count as lost; repeatable")
+      ->allow_extra_args(false)
+      ->needs("--allow-lost-events");
   parser
       .add_flag("--new-destination", options.is_new_destination,
                 "Accept destinations that were replaced or emptied since the cluster used them")

@@ -81,11 +81,7 @@ void apply_record(LedgerSummary& summary, const LuminosityBlockPrune& prune) {
   if (!summary.is_pruned(prune.run)) add_block_prune(summary.retention.block_prunes, prune);
 }
 
-void apply_record(LedgerSummary& summary, const EventLoss& loss) {
-  auto sum = std::ranges::find(summary.losses, loss.run, &EventLoss::run);
-  if (sum == summary.losses.end()) sum = summary.losses.insert(sum, EventLoss{loss.run});
-  add_intervals(sum->blocks, loss.blocks);
-}
+void apply_record(LedgerSummary& summary, const EventLoss& loss) { summary.add_loss(loss); }
 
 void revoke_loss(LedgerSummary& summary, RunNumber run, EventInterval blocks) {
   const auto sum = std::ranges::find(summary.losses, run, &EventLoss::run);
@@ -158,6 +154,12 @@ void LedgerSummary::apply(const LedgerEntry& entry, ByteView encoded) {
   for (const LedgerRecord& record : entry.records) {
     std::visit([this](const auto& alternative) { apply_record(*this, alternative); }, record);
   }
+}
+
+void LedgerSummary::add_loss(const EventLoss& loss) {
+  auto sum = std::ranges::find(losses, loss.run, &EventLoss::run);
+  if (sum == losses.end()) sum = losses.insert(sum, EventLoss{loss.run});
+  add_intervals(sum->blocks, loss.blocks);
 }
 
 bool LedgerSummary::is_decided(RunNumber event_run, EventInterval events) const {

@@ -54,6 +54,7 @@ struct LedgerSummary {
 
   /// Adds `entry`, which must follow `position`. `encoded` is its encoding.
   void apply(const LedgerEntry& entry, ByteView encoded);
+  void add_loss(const EventLoss& loss);
   /// True if any of `events` has an outcome, or their run is over. Once true for a summary, it is
   /// true for all later ones, so a binary search over the files finds the outcome of an event.
   /// Likewise, the RunStart of run r is in the last file whose summary has `run` < r.

@@ -15,6 +15,13 @@ LuminosityBlockPrune get_block_prune(const std::vector<LuminosityBlockPrune>& su
   return sum == sums.end() ? LuminosityBlockPrune{run} : *sum;
 }
 
+std::vector<EventInterval> create_block_set(const std::vector<uint32_t>& blocks) {
+  std::vector<EventInterval> intervals;
+  for (const uint64_t block : blocks)
+    add_intervals(intervals, std::array{EventInterval{block, block + 1}});
+  return intervals;
+}
+
 uint64_t Retention::get_first_file(RunNumber run) const {
   if (run <= 1) return 0;  // The entries before the first run count as part of it.
   const auto later = std::ranges::upper_bound(checkpoints, run, {}, &CheckpointLocation::run);

@@ -152,3 +152,25 @@ def test_refuse_a_source_that_no_run_has(cluster: Cluster) -> None:
     for options in (["--sources", 4], ["--sources", 3, "--run", 2]):
         result = cluster.call("good-blocks", cluster.data_directory, *options, check=False)
         assert result.returncode == 2 and "--sources" in result.stderr
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_omit_good_block_with_lost_events_of_stopped_cluster(
+        cluster: Cluster, tmp_path: Path, is_restored: bool) -> None:
+    cluster.run()
+    intact_blocks = list_good_blocks(cluster, cluster.data_directory)
+    files = {path: path.read_bytes() for path in cluster.data_directory.glob("*/events/*/*.tve")}
+    for path in files:
+        path.unlink()
+    transfer = ["transfer", tmp_path / "tier-0", "--data", cluster.data_directory, "--run", 1]
+    cluster.call(*transfer, "--allow-lost-events")
+    assert list_good_blocks(cluster, tmp_path / "tier-0") != intact_blocks
+    if is_restored:
+        for path, contents in files.items():
+            path.write_bytes(contents)
+        cluster.call(*transfer)
+    expected = intact_blocks if is_restored else list_good_blocks(cluster, tmp_path / "tier-0")
+    assert list_good_blocks(cluster, cluster.data_directory) == expected
+    cluster.up()
+    assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
+    assert not list(cluster.data_directory.glob("pending-loss-*"))

@@ -84,6 +84,8 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
     archives_.push_back(dataset.storage_nodes.at(node));
     archive_lengths_.push_back(length);
   }
+  for (const auto& [run, blocks] : dataset.pending_losses)
+    summary_.add_loss({run, create_block_set(blocks)});
   if (archives_.empty() && !failures.empty()) {
     throw std::runtime_error("no ledger archive is readable" + failures);
   }

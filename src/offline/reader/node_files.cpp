@@ -199,6 +199,7 @@ Dataset open_data_directory(const fs::path& directory) {
   }
   dataset.trigger_ledger_id = read_ledger_id(directory / get_node_directory_name(kTriggerId));
   dataset.only_run = find_copied_run(directory);
+  dataset.pending_losses = read_pending_losses(directory);
   return dataset;
 }
 

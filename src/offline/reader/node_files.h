@@ -7,6 +7,7 @@
 
 #include "format/segment_file.h"
 #include "ledger/records.h"
+#include "offline/reader/pending_losses.h"
 
 namespace talvik {
 
@@ -102,6 +103,7 @@ struct Dataset {
   /// Set if the directory is the copy of one run, and lacks the other runs in its ledger.
   std::optional<RunNumber> only_run;
   LedgerId trigger_ledger_id = 0;  ///< Of a local trigger directory, if it has one.
+  PendingLosses pending_losses;
 
   std::vector<NodeFilesPointer> list_archives() const;
   /// Throws InputError if `only_run` is another run.

@@ -5,8 +5,8 @@
 namespace talvik {
 namespace {
 
-/// The first event and the id of each batch.
-using BatchSet = std::set<std::pair<EventNumber, uint64_t>>;
+/// The holders of each batch, by its first event and id.
+using BatchSet = std::map<std::pair<EventNumber, uint64_t>, std::array<uint16_t, 2>>;
 
 BatchSet list_batches(const ExpectedLuminosityBlock& expected,
                       const std::vector<EventNumber>& events) {
@@ -15,7 +15,7 @@ BatchSet list_batches(const ExpectedLuminosityBlock& expected,
     const BlockOutcome& outcome =
         std::ranges::upper_bound(expected.outcomes, event, {}, &DecidedBlock::get_end_event)
             ->outcome;
-    batches.emplace(outcome.first_event, outcome.batch_id);
+    batches[{outcome.first_event, outcome.batch_id}] = outcome.storage_nodes;
   }
   return batches;
 }
@@ -23,15 +23,19 @@ BatchSet list_batches(const ExpectedLuminosityBlock& expected,
 /// Returns why `node` may have one of `batches`, or an empty string.
 std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber run,
                                const BatchSet& batches, const TransferOptions& options) {
-  const bool must_answer = !options.retired_nodes.contains({Role::kStorage, node});
+  const NodeId id{Role::kStorage, node};
+  const auto is_holder = [&](const auto& batch) { return std::ranges::count(batch.second, node); };
+  const bool must_answer =
+      !options.given_up.contains(format_node_id(id)) &&
+      (!options.retired_nodes.contains(id) || std::ranges::any_of(batches, is_holder));
   const auto entry = source.storage_nodes.find(node);
   if (entry == source.storage_nodes.end()) {
     return must_answer ? "it is not in the cluster file, or has no directory here" : "";
   }
   try {
     const NodeFiles& files = *entry->second;
-    for (const BatchCopy& copy :
-         files.search_batches(run, {batches.begin()->first, batches.rbegin()->first + 1})) {
+    for (const BatchCopy& copy : files.search_batches(
+             run, {batches.begin()->first.first, batches.rbegin()->first.first + 1})) {
       if (!batches.contains({copy.first_event, copy.batch_id})) continue;
       return fmt::format(
           "{} has an intact copy of the batch with first_event={}; transfer again when that node "
@@ -42,7 +46,9 @@ std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber r
       return "its directory has no ledger file; check that its disk is mounted";
     }
   } catch (const std::runtime_error& error) {
-    if (must_answer) return fmt::format("it is not retired, and cannot be read: {}", error.what());
+    if (!must_answer) return {};
+    return fmt::format("it cannot be read: {}. If its disk is lost for good, add --give-up {}",
+                       error.what(), format_node_id(id));
   }
   return {};
 }
@@ -65,8 +71,10 @@ void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected
   const RunNumber run = expected.description.start.run;
   const uint32_t block = expected.description.block.interval.luminosity_block;
   source.check_holds_run(run);
-  const BatchSet batches = list_batches(expected, events);
-  // A relocation that is later than the outcomes of `expected` may have made any node a holder.
+  // `expected` lacks most relocations. A later one may have made any node a holder.
+  const Ledger latest(source);
+  const BatchSet batches = list_batches(
+      read_expected_block(latest, latest.read_run_header(run), expected.description), events);
   for (const uint16_t node : list_storage_nodes(source, options)) {
     const std::string reason = find_possible_copy(source, node, run, batches, options);
     if (reason.empty()) continue;

@@ -8,8 +8,9 @@ namespace talvik {
 /// Returns the storage nodes of `source`, and those of the ledger that its cluster file lacks.
 std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptions& options);
 
-/// Throws std::runtime_error unless each storage node that is not retired answers now that it has
-/// no intact copy of any of `events`, which are sorted kept events of `expected`.
+/// Throws std::runtime_error unless each storage node answers now that it has no intact copy of any
+/// of `events`, which are sorted kept events of `expected`. A node need not answer if it is given
+/// up, or is retired and holds none of them according to the ledger.
 void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected,
                   const std::vector<EventNumber>& events, const TransferOptions& options);
 

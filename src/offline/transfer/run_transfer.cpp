@@ -493,6 +493,7 @@ bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs
   if (options_.is_redundant) command.comment += " --redundant";
   if (options_.drop_raw_data) command.comment += " --drop-raw-data";
   if (options_.allow_lost_events) command.comment += " --allow-lost-events";
+  for (const std::string& node : options_.given_up) command.comment += " --give-up " + node;
   const auto check_receipt = [&]() -> std::optional<Time> {
     for (const ClaimedDirectory& directory : directories_) {
       directory.check_claim();

@@ -31,6 +31,7 @@ struct TransferOptions {
   bool is_new_destination = false;
   bool allow_removed_files = false;  ///< Skips the absent files of pruned blocks.
   bool allow_lost_events = false;
+  std::set<std::string> given_up;  ///< Storage nodes, such as "storage:2", that confirm no loss.
   bool allow_lost_trigger_record = false;                  ///< See ReportOptions.
   std::vector<std::filesystem::path> cluster_directories;  ///< See check_durable_destinations.
   bool has_cluster_file = false;  ///< The source is a running cluster, and not a directory.

@@ -111,16 +111,18 @@ TEST_F(BlockTransferTest, list_no_event_as_lost_after_a_failed_read) {
   expect_refusal("has an intact copy");
 }
 
-TEST_F(BlockTransferTest, list_events_as_lost_only_if_each_node_answers_or_is_retired) {
+TEST_F(BlockTransferTest, list_events_as_lost_only_if_each_node_answers_or_is_given_up) {
   for (const fs::path& path : list_segments()) fs::remove(path);
   const auto failing = std::make_shared<UnreadableNode>(source_.storage_nodes.at(2));
   failing->is_search_failing = true;
   source_.storage_nodes.at(2) = failing;
-  expect_refusal("storage:2: it is not retired");
+  expect_refusal("add --give-up storage:2");
   source_.storage_nodes.at(2) = open_node_directory(root_ / "unmounted", Role::kStorage);
   expect_refusal("check that its disk is mounted");
   source_.storage_nodes.at(2) = failing;
   options_.retired_nodes = {{Role::kStorage, 2}};
+  expect_refusal("add --give-up storage:2");  // Its retirement has not moved its batches.
+  options_.given_up = {"storage:2"};
   EXPECT_TRUE(transfer_and_prune());
 }
 

@@ -23,13 +23,6 @@ Translation translate_destination(const Command& command, const LedgerState& led
   return Records{command.destination};
 }
 
-std::vector<EventInterval> create_block_set(const std::vector<uint32_t>& blocks) {
-  std::vector<EventInterval> intervals;
-  for (const uint64_t block : blocks)
-    add_intervals(intervals, std::array{EventInterval{block, block + 1}});
-  return intervals;
-}
-
 void append_loss(Records& records, const Command& command) {
   if (!command.lost_blocks.empty())
     records.emplace_back(EventLoss{command.run, create_block_set(command.lost_blocks)});
