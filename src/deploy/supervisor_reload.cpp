@@ -295,8 +295,9 @@ void Supervisor::advance_reload() {
       return true;
     });
   }
-  std::string reason = reload_requests_.empty() ? "" : apply_selection(status);
-  if (reason.empty()) reason = describe_reload_wait(status);
+  const std::string selection_wait = reload_requests_.empty() ? "" : apply_selection(status);
+  std::string reason = describe_reload_wait(status);
+  if (reason.empty()) reason = selection_wait;
   Result result{1, reason};
   const bool is_blocked = status != nullptr && joining_nodes_.empty() && !retiring_nodes_.empty() &&
                           std::ranges::all_of(retiring_nodes_, [&](NodeId node) {

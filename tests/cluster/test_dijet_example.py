@@ -14,7 +14,7 @@ import pytest
 
 from harness import BINARY, NUMPY2_PYTHON, REPOSITORY, create_host_network
 from node_cluster import NodeCluster, list_nodes
-from selection_support import (find_alarm, install_library, list_accepted, run_edited_node,
+from selection_support import (find_alarm, install_library, list_accepted,
                                stop_run)
 
 MIN_JET_PT_GEV = 50
@@ -104,14 +104,14 @@ def take_run_across_hosts(cluster, build):
         "selection.plugin": library, "selection.slots": 2,
         "selection.parameters": {"min_jet_pt_gev": MIN_JET_PT_GEV}})
     names = list_nodes({"storage_nodes": 4, "readouts": 8, "filters": 3})
-    with (NodeCluster(BINARY, cluster.config_path, names) as nodes,
-          run_edited_node(cluster, "filter:3", str(library), str(stale_library))):
-        cluster.wait_for_status(
-            lambda status: status["ready"] and find_alarm(status, "filter_mismatched"))
+    with NodeCluster(BINARY, cluster.config_path, names) as nodes:
+        cluster.wait_for_status(lambda status: status["ready"])
         cluster.control("start")
         cluster.wait_for_events(PHASE_EVENT_COUNT)
         check_live_histogram(cluster)
         install_library(stale_library, library)
+        nodes.start_node("filter:3")  # It has no copy of the run's library.
+        cluster.wait_for_status(lambda status: find_alarm(status, "filter_mismatched"))
         nodes.kill_node("filter:0")
         before = cluster.wait_for_events(PHASE_EVENT_COUNT)["filters"][0]["decided_events"]
         nodes.start_node("filter:0")
