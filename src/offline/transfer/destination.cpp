@@ -207,7 +207,7 @@ Destination create_destination(const fs::path& path) {
 }
 
 Destination format_destination(const fs::path& path) {
-  const Destination destination = create_destination(path);
+  Destination destination = create_destination(path);
   replace_file(path / kPruningFile, kPruningAllowed);
   return destination;
 }
