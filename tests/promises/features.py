@@ -8,6 +8,7 @@ import contextlib
 import json
 import shutil
 import signal
+import subprocess
 import time
 
 from client import send_request
@@ -128,7 +129,8 @@ def enable_transfer(state):
         "--redundant",
     ]
     cluster_arguments += ["--retire"] * state.random.randrange(2)
-    (state.directory / "tier0").mkdir()
+    command = [BINARY, "format", "--destination", state.directory / "tier0"]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def restart_transfer():
         while not state.finish_event.is_set():

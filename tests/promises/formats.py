@@ -136,6 +136,7 @@ RECORD_LAYOUTS = [
     ("state_change_age", "Iq", "run start_age"),
     ("unknown_type_count", "IIQ", "run luminosity_block event_count"),
     ("event_recovery", "I", "run"),
+    ("storage_retirement", "H", "node"),
 ]
 
 

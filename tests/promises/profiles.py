@@ -258,6 +258,7 @@ class Round:
 
     def copy_and_prune(self, run):
         path = self.directory / f"copy-{run}-{time.monotonic_ns()}"
+        self.cluster.run_tool("format", "--destination", self.directory)
         result = self.cluster.run_tool(
             "copy", "--config", self.cluster.config_path, "--run", run, "--to", path, "--prune"
         )
