@@ -11,6 +11,10 @@ from plugin_records import MASK, hash_trigger
 LATENCY_LIMIT_NS = 250_000_000
 
 
+def has_unmeasured_time(interval):
+    return any(row["role"] == 25 for row in interval["dead_times"])  # BusyCause::kUnmeasured
+
+
 def sum_dead_time(intervals):
     return sum(row["duration"] for interval in intervals for row in interval["dead_times"])
 

@@ -2,7 +2,7 @@
 
 import collections
 
-from check_accounting import sum_dead_time
+from check_accounting import has_unmeasured_time, sum_dead_time
 from file_formats import INTERVAL, UNCERTAINTY, unpack_path_counts
 from history_model import MASKED, PATH_NAMES, SOURCE_DOWN, SOURCE_MASK, SOURCE_UNMASK, SOURCE_UP
 
@@ -150,7 +150,8 @@ def is_good_block(row):
 def check_good_blocks(history, ranges):
     """`ranges` is the parsed output of `talvik good-blocks`."""
     expected = [key for key, row in history.recounted_blocks.items()
-                if is_good_block(row) and not has_flawed_events(history, *key)]
+                if is_good_block(row) and not has_flawed_events(history, *key)
+                and not has_unmeasured_time(history.runs[key[0]].luminosity_blocks[key[1]])]
     history.statistics["good_blocks"] += len(expected)
     history.expect_equal("block_quality", "good (run, block)", sorted(
         (int(run), block) for run, rows in ranges.items() for first, last in rows

@@ -2,6 +2,7 @@
 
 import math
 
+from check_accounting import has_unmeasured_time
 from check_losses import KILLING_ACTIONS, SLACK_S, list_fault_intervals
 from fault_schedule import parse_quantity
 
@@ -109,6 +110,10 @@ def check_run_origin(history, run):
     """The run clock starts when the nodes are ready, and a later start is dead time."""
     commit_time = get_commit_deadline(history, run.start["sequence"])
     if run.origin_unix_ns is None or commit_time == math.inf:
+        return
+    # After a restart of the trigger, the first block can declare an outage of unknown length.
+    if list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS) and any(
+            map(has_unmeasured_time, run.luminosity_blocks[:1])):
         return
     delay = (get_origin_deadline(history, run) - commit_time
              - (run.get_correction("start_delay") + run.get_correction("start_paused_time")) / 1e9)

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 from client import FINAL_OUTCOMES
 from feature_checks import FEATURE_CHECKS
-from history_checks import HISTORY_CHECKS
+from history_checks import HISTORY_CHECKS, has_unmeasured_start
 from workload import DESYNCHRONIZED_SOURCE, PATHS, RATE_HZ, SOURCE_TIMEOUT_S
 
 MILLISECOND = 1_000_000
@@ -612,6 +612,8 @@ class Checker:
                     running_times[status["run"]] += status["received_ns"] - previous["received_ns"]
             previous = status
         for run in self.runs:
+            if has_unmeasured_start(self, run):
+                continue
             accounted = sum(block.end - block.start - block.paused for block in self.blocks[run])
             self.counts["wall_time_runs"] += 1
             # docs/failures.md: a run begins when its nodes are ready, if that takes at most 1 s.

@@ -13,6 +13,7 @@ from workload import PATHS, RATE_HZ
 MILLISECOND, SECOND = 10**6, 10**9
 PERIOD = SECOND // RATE_HZ
 REASON_ROLES = {0: "trigger", 1: "readout", 2: "manager", 3: "filter", 4: "storage", 5: "etcd"}
+UNMEASURED_REASON = 25
 NODE_ALARMS = (
     "trigger_unreachable",
     "readout_unreachable",
@@ -154,6 +155,7 @@ def check_run_clock(checker):
             not start
             or not blocks
             or any(row.kind == "power_loss" for row in checker.record.hardware_rows)
+            or has_unmeasured_start(checker, run)
         ):
             continue
         duration = checker.runs[run].duration or math.inf
@@ -772,6 +774,15 @@ def check_alarms(checker):
                         )
 
 
+def has_unmeasured_start(checker, run):
+    """docs/luminosity.md: such a run declares that it omits an outage of unknown length."""
+    return any(
+        reason == UNMEASURED_REASON
+        for block in checker.blocks[run][:1]
+        for reason, _, _ in block.dead_times
+    )
+
+
 def check_blame(checker):
     """Dead time names only a node that a fault involved."""
     if "fault" in checker.record.settings:
@@ -857,6 +868,7 @@ def summarize_block(checker, block):
         and not summary["selection_errors"]
         and uncertain_count <= 0.001 * len(outcomes)
         and progress.uncertain_time <= 0.001 * active_time
+        and all(reason != UNMEASURED_REASON for reason, _, _ in block.dead_times)
     )
     return summary, bool(is_good)
 
