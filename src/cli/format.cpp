@@ -4,6 +4,8 @@
 #include "cli/subcommand.h"
 #include "config/copied_directory.h"
 #include "config/disk_label.h"
+#include "config/load.h"
+#include "deploy/data_directory.h"
 #include "offline/transfer/destination.h"
 #include "transport/local_address.h"
 
@@ -37,12 +39,24 @@ std::vector<NodeId> select_local_disks(const Config& config,
   return nodes;
 }
 
+/// A --data that was moved, or that an earlier release has written, can be formatted too.
+Config load_cluster(const ClusterOptions& options) {
+  const std::filesystem::path& directory = options.get_data_directory();
+  if (directory.empty()) return options.load_cluster();
+  const std::filesystem::path path = get_cluster_file_path(directory);
+  Config config = parse_recorded_config(read_text_file(path, "the cluster file"), path);
+  if (!is_copied_directory(directory, config)) return config;
+  for (auto& [node, settings] : config.nodes)
+    settings.data_directory = directory / settings.data_directory.filename();
+  return config;
+}
+
 int format_nodes(const FormatOptions& options) {
   if (options.selectors.empty())
     throw InputError("name the nodes to format, such as storage:1, or a --destination");
-  const Config config = options.cluster.load_cluster();
-  check_original_directory(options.cluster.get_data_directory(), config);
+  const Config config = load_cluster(options.cluster);
   for (const NodeId node : select_local_disks(config, options.selectors)) {
+    check_directory_user(config.nodes.at(node).data_directory);
     const bool is_new = format_disk(config, node, options.renews);
     fmt::print("{} {} for {}\n", config.nodes.at(node).data_directory.string(),
                is_new ? "is now formatted" : "was already formatted", format_node_id(node));

@@ -1,13 +1,17 @@
 #include <fmt/core.h>
 
 #include "cli/data_options.h"
+#include "config/disk_label.h"
 #include "config/load.h"
 #include "deploy/data_directory.h"
+#include "http/client.h"
 #include "ledger/restoration.h"
 #include "offline/restoration/log_restoration.h"
 
 namespace talvik {
 namespace {
+
+constexpr Duration kRequestTimeout = 10s;
 
 struct Arguments {
   DataOptions data;
@@ -22,11 +26,26 @@ Config read_cluster_file(const DataOptions& data) {
       read_text_file(path, "the current cluster file, which lists the storage nodes"), path);
 }
 
+uint64_t read_disk_id(const DataOptions& data, const Config& cluster, NodeId node) {
+  if (data.cluster_file.empty())
+    return read_disk_label(data.directory / get_node_directory_name(node))
+        .value_or(DiskLabel{})
+        .disk_id;
+  const httplib::Result result = send_http_request(cluster, node, "/v1/disk", kRequestTimeout);
+  const auto id =
+      result && result->status == 200 ? decode<uint64_t>(view_text(result->body)) : std::nullopt;
+  if (!id) throw std::runtime_error(describe_http_failure(cluster, node, result));
+  return *id;
+}
+
 int run_restoration(Arguments arguments) {
   const DataSource source = arguments.data.open_nodes();
   const Config cluster = read_cluster_file(arguments.data);
   arguments.restoration.storage_node_count = cluster.cluster.storage_nodes;
   arguments.restoration.retired_nodes = cluster.retired_nodes;
+  arguments.restoration.read_disk_id = [&](NodeId node) {
+    return read_disk_id(arguments.data, cluster, node);
+  };
   const LogRestoration result = restore_log(source, arguments.restoration);
   fmt::print("The log is restored up to sequence={}. Restart every node of the cluster.\n",
              result.position.sequence);

@@ -51,7 +51,11 @@ SubcommandAction define_up(CLI::App& parser) {
   auto options = add_service_options(parser);
   parser.get_option("file")->required();
   add_override_option(parser, *options);
-  parser.add_flag("--foreground", options->foreground, "Supervise until SIGTERM or SIGINT");
+  CLI::Option* foreground =
+      parser.add_flag("--foreground", options->foreground, "Supervise until SIGTERM or SIGINT");
+  // A service that formatted at each start would take a missing mount for a new disk.
+  parser.add_flag("--init", options->formats_disks, "First format this host's new disks")
+      ->excludes(foreground);
   return [options] { return run_interruptible([&] { return start_cluster(*options); }); };
 }
 

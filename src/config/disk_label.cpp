@@ -1,23 +1,24 @@
 #include "config/disk_label.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <regex>
 
-#include "base/file_lock.h"
 #include "base/paths.h"
 #include "base/posix_file_system.h"
+#include "base/system.h"
+#include "config/syntax/ipv4.h"
 #include "ledger/records.h"
 
 namespace talvik {
-namespace {
 
 namespace fs = std::filesystem;
 
-/// Throws InputError if root would create files in the directory of a user who runs the nodes.
-void check_user(const fs::path& directory) {
+void check_directory_user(const fs::path& directory) {
   fs::path existing = fs::absolute(directory);
   struct stat status {};
   while (stat(existing.c_str(), &status) != 0 && existing.has_relative_path())
@@ -27,8 +28,6 @@ void check_user(const fs::path& directory) {
       "{0} belongs to uid={1}, who could not use files that root creates; use `sudo -u '#{1}'`",
       existing.string(), status.st_uid));
 }
-
-}  // namespace
 
 std::string format_disk_owner(const Config& config, NodeId node) {
   return fmt::format("{} of cluster {}", format_node_id(node), config.cluster.name);
@@ -89,11 +88,6 @@ bool format_disk(const Config& config, NodeId node, bool renews) try {
                                  directory.string(), owner, kDiskLabelName, label->owner));
   }
   if (!renews && is_formatted(directory)) return false;
-  if (const std::optional<pid_t> holder = find_lock_holder(directory / kNodeLockName)) {
-    throw InputError(fmt::format("cannot format {}: process {} runs on it; stop that node first",
-                                 directory.string(), *holder));
-  }
-  check_user(directory);
   create_durable_directories(directory);
   write_disk_label(directory, {.owner = owner, .disk_id = draw_system_random() | 1});
   return true;
@@ -106,6 +100,28 @@ void format_disks(const Config& config, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (has_disk(node)) format_disk(config, node);
   }
+}
+
+void format_new_local_cluster(const Config& config) {
+  const fs::path directory = config.nodes.at(kTriggerId).data_directory.parent_path();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, settings] : config.nodes) {
+    if (!has_disk(node)) continue;
+    if (!is_loopback_host(settings.endpoint.host) ||
+        settings.data_directory.parent_path() != directory)
+      return;
+    nodes.push_back(node);
+  }
+  std::error_code error;  // The node reports a directory that it cannot use.
+  fs::create_directories(directory, error);
+  const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || flock(lock.get(), LOCK_EX) != 0) return;
+  const std::regex pattern(fmt::format("(trigger|storage|etcd)-[0-9]+|{}", kLauncherLockName));
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (std::regex_match(entry.path().filename().string(), pattern)) return;
+  }
+  sync_path(directory / "..");
+  format_disks(config, nodes);
 }
 
 }  // namespace talvik

@@ -6,6 +6,8 @@
 namespace talvik {
 
 inline constexpr const char* kDiskLabelName = "identity";
+/// In a host's data directory, once a launcher has used it.
+inline constexpr const char* kLauncherLockName = "launcher.lock";
 
 struct DiskLabel {
   std::string owner;            ///< Such as "storage:1 of cluster NAME".
@@ -33,10 +35,17 @@ bool is_formatted(const std::filesystem::path& directory);
 
 /// Creates the directory of `node` with a new disk id, and deletes nothing. Returns false, and
 /// changes nothing, if is_formatted holds and `renews` is not set. Throws InputError if the
-/// directory is another node's, is in use, or cannot be written.
+/// directory is another node's, or cannot be written.
 bool format_disk(const Config& config, NodeId node, bool renews = false);
 
 /// Formats those of `nodes` that have a disk.
 void format_disks(const Config& config, const std::vector<NodeId>& nodes);
+
+/// Formats every disk of `config` if all are on loopback addresses and in one directory, and that
+/// has no node's directory and has seen no launcher. No part of such a cluster can exist elsewhere.
+void format_new_local_cluster(const Config& config);
+
+/// Throws InputError if root would create files in `directory`, which is another user's.
+void check_directory_user(const std::filesystem::path& directory);
 
 }  // namespace talvik

@@ -5,14 +5,13 @@
 #include <regex>
 
 #include "base/paths.h"
+#include "config/disk_label.h"
 #include "config/load.h"
 
 namespace talvik {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kLockName = "launcher.lock";
 
 std::optional<fs::path> find_node_directory(const fs::path& directory) {
   const std::regex pattern("(trigger|storage|etcd)-[0-9]+");
@@ -44,7 +43,7 @@ FileLock lock_data_directory(const fs::path& directory) {
   std::string cause;
   try {
     create_durable_directories(directory);
-    FileLock lock(directory / kLockName);
+    FileLock lock(directory / kLauncherLockName);
     if (lock.set_mode(FileLock::Mode::kExclusive)) return lock;
     cause = fmt::format("it is in use by process {}", find_launcher(directory).value_or(0));
   } catch (const std::system_error& error) {
@@ -54,7 +53,7 @@ FileLock lock_data_directory(const fs::path& directory) {
 }
 
 std::optional<pid_t> find_launcher(const fs::path& directory) {
-  return find_lock_holder(directory / kLockName);
+  return find_lock_holder(directory / kLauncherLockName);
 }
 
 DirectoryState get_directory_state(const fs::path& directory) {

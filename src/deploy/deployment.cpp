@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "config/disk_label.h"
 #include "config/membership.h"
 #include "deploy/data_directory.h"
 #include "deploy/resources.h"
@@ -39,6 +40,14 @@ std::vector<NodeId> list_host_nodes(const Config& cluster, const std::vector<Hos
     }
   }
   return nodes;
+}
+
+/// For a cluster that the launcher has placed: a node that `previous` lacks has never had a disk.
+void format_added_nodes(const Config& config, const Config* previous) {
+  std::vector<NodeId> nodes = list_nodes(config);
+  if (previous != nullptr)
+    std::erase_if(nodes, [&](NodeId node) { return previous->nodes.contains(node); });
+  format_disks(config, nodes);
 }
 
 /// True if `file` is the one that the nodes of `directory` read.
@@ -81,6 +90,7 @@ Deployment deploy_scenario(const Config& scenario, const std::filesystem::path& 
   deployment.config = resolve_local_cluster(scenario, placement);
   check_ports(deployment);
   write_cluster_file(directory, deployment.config);
+  format_added_nodes(deployment.config, previous ? &*previous : nullptr);
 
   const uint64_t requested_bytes = sum_buffer_sizes(scenario, deployment.nodes);
   const uint64_t buffer_bytes = sum_buffer_sizes(deployment.config, deployment.nodes);
@@ -158,6 +168,7 @@ void change_members(Deployment& deployment, const Config& next, const std::files
     if (!deployment.config.nodes.contains(node))
       check_node_ports(node, config.nodes.at(node), released_ports);
   }
+  if (deployment.placement) format_added_nodes(config, &deployment.config);
   if (deployment.placement || !is_cluster_file(file, deployment.data_directory)) {
     write_cluster_file(deployment.data_directory, config);
   }

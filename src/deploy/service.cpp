@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "config/disk_label.h"
 #include "config/load.h"
 #include "deploy/data_directory.h"
 #include "deploy/supervisor.h"
@@ -64,6 +65,7 @@ void detach_supervisor(const Deployment& deployment, int ready_pipe) {
 int run_supervisor(const Config& config, const ServiceOptions& options, int ready_pipe) {
   Console console;
   Deployment deployment = deploy_service(config, options, console);
+  if (options.formats_disks) format_disks(deployment.config, deployment.nodes);
   deployment.applies_fragment_faults = options.applies_fragment_faults;
   deployment.is_service = true;
   Supervisor supervisor(config, options, deployment, console);

@@ -11,6 +11,7 @@ struct ServiceOptions {
   std::string host;                      ///< Empty means every address of this machine.
   std::vector<std::string> overrides;
   bool foreground = false;
+  bool formats_disks = false;  ///< Formats this host's directories that are not formatted.
   bool applies_fragment_faults = false;
   /// If set, the supervisor calls it once with the deployed configuration, which outlives the
   /// result.

@@ -54,6 +54,7 @@ std::vector<NodeId> find_silent_nodes(const ClusterStatus& status) {
   append_nodes(nodes, Role::kReadout, status.readouts, is_silent);
   append_nodes(nodes, Role::kFilter, status.filters, is_silent);
   append_nodes(nodes, Role::kStorage, status.storage_nodes, is_silent);
+  for (const RefusedPeer& peer : status.absent_disks) std::erase(nodes, peer.node);
   return nodes;
 }
 
@@ -107,6 +108,8 @@ std::string describe_wait_reasons(const ClusterStatus& status) {
   if (!is_run_in_progress(status))
     std::ranges::copy(status.unmet_start_conditions, std::back_inserter(reasons));
   if (!status.refusal.empty()) reasons.push_back(status.refusal);
+  for (const auto& [node, reason] : status.absent_disks)
+    reasons.push_back(format_node_id(node) + ": " + reason);
   if (!status.refused_nodes.empty()) reasons.push_back(status.refused_nodes.front().reason);
   if (status.commit_age > 1s) {
     reasons.push_back(fmt::format("the outcome log has accepted no write for {:.1f} s",

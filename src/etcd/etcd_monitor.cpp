@@ -55,8 +55,9 @@ void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
     const std::vector<RpcResult> results =
         client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member);
     EtcdHealth health = assess_results(results, assessor);
-    if (std::ranges::none_of(results,
-                             [](const RpcResult& result) { return result.response.has_value(); })) {
+    if (!health.has_quorum || !health.absent_members.empty()) {
+      health.cold_start_refusal = health_.cold_start_refusal;
+      publish_health(health);  // A silent supervisor delays the next call.
       health.cold_start_refusal = find_cold_start_refusal(
           fetch_supervisor_statuses(supervisor_client, settings_, kPollInterval));
     }

@@ -11,7 +11,6 @@ namespace talvik {
 namespace {
 
 constexpr const char* kCheckpointKey = "checkpoint";
-constexpr const char* kMountsKeyPrefix = "mounts/";
 constexpr const char* kEntryKeyEnd = "entry0";  // The first key after the prefix "entry/".
 constexpr int64_t kMaxEntriesPerRead = 64;
 constexpr int kMaxSeedOperations = 100;  // etcd's limit is 128.
@@ -86,27 +85,19 @@ LogHead get_head(const KeyValueMap& contents) {
   return head == contents.end() ? LogHead{} : decode_head(head->second).value_or(LogHead{});
 }
 
-std::string format_mounts_key(size_t member) { return kMountsKeyPrefix + std::to_string(member); }
-
-std::optional<VoterMounts> get_member_mounts(const KeyValueMap& contents, size_t member) {
-  const auto found = contents.find(format_mounts_key(member));
-  if (found == contents.end()) return std::nullopt;
-  const ByteView value = strip_checksum(found->first, found->second).value_or(ByteView{});
-  return decode<VoterMounts>(value);
-}
-
-etcd::Transaction build_mounts_transaction(size_t member, const VoterMounts& mounts) {
+etcd::Transaction build_swap_transaction(const std::string& key, const std::string& expected_value,
+                                         ByteView contents) {
   etcd::Transaction transaction;
-  add_checked_put(transaction, format_mounts_key(member), encode(mounts));
+  etcd::Condition& condition = *transaction.add_conditions();
+  condition.set_target(etcd::Condition::VALUE);
+  condition.set_key(key);
+  condition.set_value(expected_value);
+  add_checked_put(transaction, key, contents);
   return transaction;
 }
 
 bool is_damaged_label(std::string_view key, std::string_view value) {
-  if (strip_checksum(key, value)) return false;
-  for (size_t member = 0; member < kSearchedMemberCount; ++member) {
-    if (strip_checksum(format_mounts_key(member), value)) return true;
-  }
-  return key.starts_with(kMountsKeyPrefix) ||
+  return !strip_checksum(key, value) &&
          std::ranges::any_of(std::array{kClusterKey, kSeedKey}, [&](std::string_view label) {
            return key == label || strip_checksum(label, value);
          });
@@ -139,14 +130,9 @@ void verify_log(const KeyValueMap& contents) {
 }
 
 etcd::Transaction build_write_transaction(const LogWrite& write) {
-  etcd::Transaction transaction;
-  etcd::Condition& condition = *transaction.add_conditions();
-  condition.set_target(etcd::Condition::VALUE);
-  condition.set_key(kHeadKey);
-  condition.set_value(add_checksum(kHeadKey, encode(write.expected)));
+  etcd::Transaction transaction = build_swap_transaction(
+      kHeadKey, add_checksum(kHeadKey, encode(write.expected)), encode(write.next));
   transaction.add_on_failure()->mutable_get()->set_key(kHeadKey);
-
-  add_checked_put(transaction, kHeadKey, encode(write.next));
   // etcd refuses a transaction that puts a key and deletes it too.
   if (!write.entry.empty() && write.next.position.sequence >= write.next.first_sequence) {
     add_checked_put(transaction, format_entry_key(write.next.position.sequence), write.entry);

@@ -16,6 +16,10 @@ inline constexpr const char* kHeadKey = "head";
 inline constexpr const char* kClusterKey = "cluster";
 /// Holds the LogPosition of the log that the generation was seeded with.
 inline constexpr const char* kSeedKey = "seed";
+/// Holds the DiskTable of the generation.
+inline constexpr const char* kDisksKey = "disks";
+/// Holds LogPosition::restoration_sequence, unless that is 0.
+inline constexpr const char* kRestorationKey = "restoration";
 
 using KeyValueMap = std::map<std::string, std::string>;
 
@@ -34,23 +38,12 @@ std::optional<LogHead> decode_head(std::string_view value);
 /// Returns the head of `contents`, or the default one if it has no intact head.
 LogHead get_head(const KeyValueMap& contents);
 
-/// The MountReport::mount_points with which a member last voted.
-struct VoterMounts {
-  std::vector<std::string> mount_points;
-  uint64_t join_revision = 0;  ///< etcd's revision when the member joined. 0 for an initial voter.
-  TALVIK_FIELDS(mount_points, join_revision)
-};
+/// Returns a transaction that gives `key` the `contents`, if it still has `expected_value`.
+etcd::Transaction build_swap_transaction(const std::string& key, const std::string& expected_value,
+                                         ByteView contents);
 
-/// The mounts keys of this many members are searched. etcd advises at most 7.
-inline constexpr size_t kSearchedMemberCount = 32;
-
-std::string format_mounts_key(size_t member);
-/// Returns the mounts of `member` in `contents`, unless its key is absent or damaged.
-std::optional<VoterMounts> get_member_mounts(const KeyValueMap& contents, size_t member);
-etcd::Transaction build_mounts_transaction(size_t member, const VoterMounts& mounts);
-
-/// True for kClusterKey, kSeedKey or a mounts key with a damaged key or value. The log is whole
-/// without these labels, and each cold start writes them again.
+/// True for kClusterKey or kSeedKey with a damaged key or value. The log is whole without these
+/// labels, and each cold start writes them again.
 bool is_damaged_label(std::string_view key, std::string_view value);
 
 /// Adds the checksums to a log from before ledger version 5. Leaves any other unchanged.

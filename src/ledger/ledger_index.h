@@ -183,6 +183,7 @@ class LedgerIndexBuilder {
   void add_record(const EventRecovery& /*recovery*/) {}
   void add_record(const StorageRetirement& /*retirement*/) {}
   void add_record(const NodeMounts& /*mounts*/) {}
+  void add_record(const NodeDisk& /*disk*/) {}
   void add_record(const RunCheckpoint& /*checkpoint*/) {}
   void add_record(const RunRetirement& /*retirement*/) {}
   void add_record(const DestinationRecord& /*record*/) {}

@@ -362,9 +362,14 @@ void LedgerState::apply(const LuminosityBlockPrune& prune) {
   transfer_backlog.remove_blocks(prune.run, prune.block_count);
 }
 
-void LedgerState::apply(const NodeMounts& mounts) {
-  std::erase_if(node_mounts, [&](const NodeMounts& other) { return other.node == mounts.node; });
-  node_mounts.push_back(mounts);
+uint64_t LedgerState::get_disk_id(NodeId node) const {
+  const auto disk =
+      std::ranges::find(node_disks.rbegin(), node_disks.rend(), node, &NodeDisk::node);
+  return disk == node_disks.rend() ? 0 : disk->disk_id;
+}
+
+bool LedgerState::is_replaced_disk(const NodeDisk& disk) const {
+  return disk.disk_id != get_disk_id(disk.node) && std::ranges::count(node_disks, disk) > 0;
 }
 
 void LedgerState::apply(const DestinationRecord& record) {

@@ -85,20 +85,20 @@ struct LedgerState {
   std::vector<CommittedStateChange> state_changes;
   /// The set of the runs in each `transfer_backlog.followed_runs` that a later one has replaced.
   std::vector<EventInterval> earlier_followed_runs;
-  std::vector<NodeMounts> node_mounts;                ///< The latest of each node.
   std::vector<CommittedFilterChange> filter_changes;  ///< The latest of each filter in this run.
   std::vector<uint16_t> retired_storage_nodes;  ///< This and all later fields are since version 6.
   std::optional<PrescaleRequest> pending_prescales;  ///< Until its PrescaleChange.
   /// Up to two versions of each block since the last committed one; sorted by block.
   std::vector<ConditionsRecord> conditions;
+  std::vector<NodeDisk> node_disks;  ///< All, in the order of their records.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
-                latest_menu_generation, state_changes, earlier_followed_runs, node_mounts,
-                filter_changes, retired_storage_nodes, pending_prescales, conditions)
+                latest_menu_generation, state_changes, earlier_followed_runs, filter_changes,
+                retired_storage_nodes, pending_prescales, conditions, node_disks)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -123,6 +123,9 @@ struct LedgerState {
   /// Returns the first event after `event` at which a mask begins or ends.
   EventNumber find_mask_boundary(EventNumber event) const;
   SourceFailure get_source_failure(SourceId source) const;
+  /// Returns 0 if `node` has had no disk.
+  uint64_t get_disk_id(NodeId node) const;
+  bool is_replaced_disk(const NodeDisk& disk) const;
   StorageState get_storage(uint16_t node) const;
 
  private:
@@ -136,7 +139,7 @@ struct LedgerState {
   void apply(const SourceFailure& failure);
   void apply(const StorageChange& change);
   void apply(const StorageRetirement& record) { retired_storage_nodes.push_back(record.node); }
-  void apply(const NodeMounts& mounts);
+  void apply(const NodeMounts& /*mounts*/) {}
   void apply(const Relocation& relocation);
   void apply(const RunPrune& prune);
   void apply(const LuminosityBlockPrune& prune);
@@ -166,6 +169,7 @@ struct LedgerState {
   void apply(const PathCounts& record) { menus.apply(record); }
   void apply(const UnknownTypeCount& /*record*/) {}
   void apply(const ConditionsRecord& record);
+  void apply(const NodeDisk& disk) { node_disks.push_back(disk); }
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }
 };
 

@@ -247,12 +247,19 @@ struct LedgerIdentity {
   TALVIK_FIELDS(id)
 };
 
-/// The mounts on the path to the host data directory of `node`, from now on. A node without such a
-/// record has none.
+/// Only ledger version 5 has it. NodeDisk replaces it.
 struct NodeMounts {
   NodeId node;
   std::vector<std::string> mount_points;  ///< Sorted, and without "/".
   TALVIK_FIELDS(node, mount_points)
+};
+
+/// The disk of the trigger or of a storage node, from now on. Its earlier ones are replaced.
+struct NodeDisk {
+  NodeId node;
+  uint64_t disk_id = 0;
+  TALVIK_FIELDS(node, disk_id)
+  bool operator==(const NodeDisk&) const = default;
 };
 
 /// The index of an alternative is its stored tag: add new ones at the end.
@@ -264,7 +271,7 @@ using LedgerRecord =
                  PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
                  TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
                  EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
-                 UnknownTypeCount, EventRecovery, StorageRetirement, PrescaleRequest>;
+                 UnknownTypeCount, EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -34,6 +34,7 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
   std::vector<ReleasedMask> masks;
   std::vector<NodeSettings> baselines;
   PendingEdit pending_edit;
+  std::vector<NodeMounts> node_mounts;
   Decoder decoder(checkpoint);
   const auto read_since = [&](uint16_t first_version, auto&... fields) {
     return version < first_version || (decoder.read(fields) && ...);
@@ -50,7 +51,7 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
       read_since(4, state.pending_blocks, state.destinations, state.transfer_backlog,
                  state.block_prunes, state.masked_rejected_count, state.source_failures) &&
       read_since(5, state.ledger_id, state.run_menu_generation, state.latest_menu_generation,
-                 baselines, state.state_changes, state.earlier_followed_runs, state.node_mounts,
+                 baselines, state.state_changes, state.earlier_followed_runs, node_mounts,
                  pending_edit, state.filter_changes);
   if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
   for (const auto& [source, events] : masks) state.masks.push_back({source, events, events.end});

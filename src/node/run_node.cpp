@@ -11,16 +11,14 @@
 #include <future>
 #include <thread>
 
-#include "base/expected_mount.h"
 #include "base/shared_memory.h"
 #include "config/load.h"
 #include "config/membership.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_monitor.h"
 #include "etcd/supervisor/etcd_supervisor.h"
-#include "node/disk_identity.h"
-#include "node/guarded_queues.h"
-#include "node/mount_checker.h"
+#include "node/claimed_disk.h"
+#include "node/disk_gate.h"
 #include "node/source_watcher.h"
 #include "offline/reader/node_files.h"
 #include "plugin/plugin_source.h"
@@ -45,7 +43,7 @@ namespace talvik {
 namespace {
 
 constexpr Duration kAddressRetryInterval = 500ms;
-constexpr Duration kMountRetryInterval = 500ms;
+constexpr Duration kDiskPollInterval = 100ms;
 constexpr Duration kControlCoalescingInterval = 1ms;
 
 /// For settings that a node can run without, and that a container or service manager may refuse.
@@ -73,24 +71,39 @@ class NodeProcess {
     loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t, Time now) { handle_signal(now); });
   }
 
-  void run_trigger() {
-    auto queue =
-        create_bound_queue(create_disk_queue(node_.data_directory, loop_), node_.data_directory);
-    DataServer server(config_, id_);
-    // A record that is opened in a mount point would replace the one on the disk.
-    DeferringQueue disk(
-        create_read_only_queue(std::move(queue), [&server] { return server.has_missing_mount(); }));
+  /// Returns the configuration with the members of the latest reload.
+  const Config& get_members() const { return reloaded_config_ ? *reloaded_config_ : config_; }
+
+  /// Returns true if it has stopped because its path leads to another disk than the refused one.
+  bool run_on_disk(const ClaimedDisk& disk, const std::string& format_command) {
+    disk_ = &disk;
+    const Config config = disk.redirect_config(config_);
+    disk_report_ = disk.create_report(format_command);
+    if (disk.get_label().disk_id == 0) {
+      spdlog::error("{}", describe_unformatted_disk(format_command));
+      transport_.limit_to_managers();
+      run_behind_gate(nullptr, nullptr);
+    } else {
+      id_.role == Role::kTrigger ? run_trigger(config) : run_storage(config);
+    }
+    return has_other_disk_;
+  }
+
+  /// In `disk_config`, the node has the open directory.
+  void run_trigger(const Config& disk_config) {
+    const auto queue = create_disk_queue(disk_->get_open_path(), loop_);
+    DataServer server(disk_config, id_);
     const auto device = load_trigger_device(config_);
     TriggerSettings settings = create_trigger_settings(config_);
-    settings.ledger_id = read_ledger_id(node_.data_directory);
-    Trigger trigger(settings, draw_system_random(), transport_, disk, *device);
+    settings.ledger_id = read_ledger_id(disk_->get_open_path());
+    Trigger trigger(settings, draw_system_random(), transport_, *queue, *device);
     loop_.add_poller([&](Time) {
       server.set_archive_state(trigger.is_foreign(), /*synced_sequence=*/0);
       server.set_ledger_id(trigger.get_ledger_id());
       return kNever;
     });
     loop_.set_coalescing_interval(kControlCoalescingInterval);
-    run_with_mount_check(trigger, server, [&disk] { disk.release_jobs(); });
+    run_behind_gate(&trigger, &server);
   }
 
   void run_readout(SourceWrapper wrap_source) {
@@ -151,23 +164,17 @@ class NodeProcess {
     run_loop(filter);
   }
 
-  void run_storage() {
+  void run_storage(const Config& disk_config) {
     SampleBuffer samples(draw_system_random());
-    DataServer server(config_, id_, &samples, /*awaits_mount_check=*/true);
+    DataServer server(disk_config, id_, &samples, /*awaits_disk_result=*/true);
     storage_server_ = &server;
-    StorageSettings settings(config_);
-    settings.has_missing_mount = server.has_missing_mount();
     const auto storage = create_storage_node(
-        settings, id_.index, draw_system_random(), transport_,
-        [this, &server] {
-          // A later mount would hide whatever the node had stored in the mount point.
-          return create_read_only_queue(create_disk_queue(node_.data_directory, loop_),
-                                        [&server] { return server.has_missing_mount(); });
-        },
+        config_, id_.index, draw_system_random(), transport_,
+        [this] { return create_disk_queue(disk_->get_open_path(), loop_); },
         std::bind_front(&DataServer::set_archive_state, &server),
         [&server] { return server.get_copy_progress(); });
     SampleCollector collector(*storage, transport_, samples);
-    run_with_mount_check(collector, server);
+    run_behind_gate(&collector, &server);
   }
 
   void run_aggregator() {
@@ -194,7 +201,7 @@ class NodeProcess {
   }
 
   void reload_members(Time now) {
-    auto next = std::make_unique<Config>(reloaded_config_ ? *reloaded_config_ : config_);
+    auto next = std::make_unique<Config>(get_members());
     try {
       adopt_members(*next, load_config(paths_.config_file));
       check_control_hosts(config_, *next, id_);
@@ -211,11 +218,22 @@ class NodeProcess {
     reloaded_config_ = std::move(next);
   }
 
-  void run_with_mount_check(
-      Node& node, DataServer& server, std::function<void()> on_result = [] {}) {
-    MountChecker checker(node, transport_, server, node_.data_directory,
-                         create_disk_queue(node_.data_directory, loop_), std::move(on_result));
-    run_loop(checker);
+  /// The arguments are null if the directory is not formatted.
+  void run_behind_gate(Node* node, DataServer* server) {
+    DiskGate gate(node, transport_, disk_report_, [server](const std::string& refusal) {
+      if (server == nullptr) return;
+      if (!refusal.empty()) spdlog::error("{}", refusal);
+      server->set_disk_refusal(refusal);
+    });
+    run_loop(gate, [&] {
+      loop_.add_poller([&, poll_time = Time()](Time now) mutable {
+        if (!gate.is_refused()) return kNever;
+        if (now < poll_time) return poll_time;
+        has_other_disk_ = disk_->has_other_disk();
+        if (has_other_disk_) loop_.stop();
+        return poll_time = now + kDiskPollInterval;
+      });
+    });
   }
 
   /// The pollers that `add_pollers` adds run after the node's.
@@ -242,6 +260,9 @@ class NodeProcess {
   DataServer* storage_server_ = nullptr;
   std::function<void(uint64_t)> set_selection_hash_;
   std::unique_ptr<const Config> reloaded_config_;
+  const ClaimedDisk* disk_ = nullptr;
+  DiskReport disk_report_;
+  bool has_other_disk_ = false;
 };
 
 /// At boot, a service may start before its address is configured or its name resolves.
@@ -252,12 +273,27 @@ void wait_for_address(const std::string& host) {
   while (!is_local_address(host)) std::this_thread::sleep_for(kAddressRetryInterval);
 }
 
-/// An etcd member on an empty directory declares that its disk is lost, so an older log may win.
-void wait_for_mount(const std::filesystem::path& directory) {
-  const std::optional<std::string> missing_mount = find_missing_mount(directory);
-  if (!missing_mount) return;
-  spdlog::error("waiting: {}", *missing_mount);
-  while (find_missing_mount(directory)) std::this_thread::sleep_for(kMountRetryInterval);
+/// Runs a node that has a disk. While its directory is not formatted or is refused, it starts again
+/// as soon as the path leads to another disk.
+void run_disk_node(Config config, NodeId id, const NodePaths& paths) {
+  format_new_local_cluster(config);
+  const std::string format_command = fmt::format("talvik format {} --config {}", format_node_id(id),
+                                                 absolute(paths.config_file).string());
+  for (bool has_other_disk = true; has_other_disk;) {
+    const ClaimedDisk disk(config, id);
+    if (id.role == Role::kEtcd) {
+      const DiskLabel& label = disk.get_label();
+      has_other_disk = run_etcd_supervisor(
+          disk.redirect_config(config), id.index,
+          {.id = label.disk_id, .is_adopted = label.is_adopted, .format_command = format_command},
+          [&] { return disk.has_other_disk(); });
+    } else {
+      const Config initial_config = config;
+      NodeProcess process(initial_config, id, paths);
+      has_other_disk = process.run_on_disk(disk, format_command);
+      config = process.get_members();
+    }
+  }
 }
 
 void raise_file_limit() {
@@ -282,25 +318,15 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrap
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.
   check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");
-  const NodeConfig& node = config.nodes.at(id);
-  wait_for_address(node.endpoint.host);
-  if (id.role == Role::kEtcd) wait_for_mount(node.data_directory);
-  const bool has_disk =
-      id.role == Role::kTrigger || id.role == Role::kStorage || id.role == Role::kEtcd;
-  const std::optional<FileLock> lock =
-      has_disk ? claim_data_directory(node.data_directory, config.cluster.name, id) : std::nullopt;
-  if (id.role == Role::kEtcd) {
-    return run_etcd_supervisor(config, id.index, [&] {
-      check_directory_owner(node.data_directory, config.cluster.name, id);
-    });
+  wait_for_address(config.nodes.at(id).endpoint.host);
+  if (has_disk(id)) {
+    run_disk_node(config, id, paths);
+    return 0;
   }
-
   NodeProcess process(config, id, paths);
-  if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout(wrap_source);
   if (id.role == Role::kManager) process.run_manager();
   if (id.role == Role::kFilter) process.run_filter();
-  if (id.role == Role::kStorage) process.run_storage();
   if (id.role == Role::kAggregator) process.run_aggregator();
   return 0;
 }

@@ -410,6 +410,11 @@ TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId s
   set_members(members);
 }
 
+void TcpTransport::limit_to_managers() {
+  listener_ = FileDescriptor();
+  get_dial_queue(Role::kStorage) = DialQueue(draw_system_random());
+}
+
 void TcpTransport::set_members(const Config& members) {
   admission_.set_members(members.nodes);
   const Time now = get_monotonic_time();

@@ -30,6 +30,9 @@ class TcpTransport final : public Transport {
   /// Starts to drive `node` from the loop. Call it once.
   void attach(Node& node);
 
+  /// Makes a trigger or storage node unreachable for all but the managers. Call it before attach.
+  void limit_to_managers();
+
   /// Admits and dials the nodes of `members`, which has at least the present ones, and must stay
   /// valid until the next call. A filter does not dial a retired storage node again.
   void set_members(const Config& members);

@@ -239,8 +239,9 @@ struct ClusterStatus {
   EtcdHealth etcd;
   std::vector<Notice> open_alarms;  ///< According to the ledger.
   std::vector<RefusedPeer> refused_nodes;
-  std::vector<NodeId> foreign_nodes;     ///< They hold another ledger, and are ignored.
-  uint64_t storage_change_sequence = 0;  ///< The last entry that marked a storage node up or down.
+  std::vector<RefusedPeer> absent_disks;  ///< The nodes whose directory is not their disk.
+  std::vector<NodeId> foreign_nodes;      ///< They hold another ledger, and are ignored.
+  uint64_t storage_change_sequence = 0;   ///< The last entry that marked a storage node up or down.
   MenuReport menu;
   TransferReport transfer;
 };

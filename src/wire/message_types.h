@@ -58,8 +58,8 @@ enum class MessageType : uint16_t {
   kAnnouncementRequest = 90,
   kEvidenceRequest,
   kFragmentEvidence,
-  kMountReport = 95,
-  kMountResult,
+  kDiskReport = 95,
+  kDiskResult,
   kFirstStoragePeerMessage = 100,
 };
 

@@ -182,8 +182,16 @@ class EtcdCluster:
         return [*self.network.get_command_prefix(member), BINARY, "node", "etcd",
                 "--config", self.config_path, "--id", str(member)]
 
+    def format_disk(self, member, *options):
+        subprocess.run([*self.network.get_command_prefix(member), BINARY, "format",
+                        f"etcd:{member}", "--config", self.config_path, *options], check=True,
+                       stdout=subprocess.DEVNULL)
+
     def start(self, *members):
+        """An absent directory is a new disk, and an empty one is a missing mount."""
         for member in members:
+            if not self.get_data_directory(member).exists():
+                self.format_disk(member)
             with (self.directory / f"etcd-{member}.log").open("w") as log:
                 self.supervisors[member] = subprocess.Popen(
                     self.get_supervisor_command(member), stdout=log, stderr=log, process_group=0)
@@ -202,8 +210,8 @@ class EtcdCluster:
         for member in members:
             self.supervisors.pop(member).wait()
             # Returns once etcd, which shares the lock, has exited too.
-            subprocess.run(["flock", self.get_data_directory(member) / "lock", "true"],
-                           capture_output=True)
+            if (lock := self.get_data_directory(member) / "lock").exists():
+                subprocess.run(["flock", lock, "true"], capture_output=True)
 
     def get_data_directory(self, member):
         return self.directory / f"etcd-{member}"
@@ -222,11 +230,15 @@ class EtcdCluster:
 
     def replace_disk(self, member, disk):
         """`disk` is "intact", "empty", or "old" for the copy of save_disk."""
+        label = self.get_data_directory(member) / "identity"
+        discarded_label = label.exists() and label.read_text()
         if disk != "intact":
             shutil.rmtree(self.get_data_directory(member), ignore_errors=True)
         if disk == "old":
             subprocess.run(["cp", "-a", self.directory / f"old-etcd-{member}",
                             self.get_data_directory(member)], check=True)
+            if label.read_text() != discarded_label:
+                self.format_disk(member, "--renew")
 
     def read_supervisor_log(self, member):
         return (self.directory / f"etcd-{member}.log").read_text()

@@ -94,6 +94,7 @@ class Cluster:
         self.environment = {**os.environ, "TALVIK_TEST_CLUSTER": self._marker}
         self._launchers = []
         self._unsupervised_nodes = []
+        self.formats_disks = True  # Like an operator, format each new disk before a node starts.
 
     def write_scenario(self, settings=None, faults=()):
         keys = {**DEFAULT_SETTINGS, **(settings or {}), "fault": list(faults) or None}
@@ -101,9 +102,31 @@ class Cluster:
             f"{key} = {format_toml(value)}\n" for key, value in keys.items() if value is not None))
         return self.scenario_path
 
+    def format(self, *arguments, check=True):
+        """Runs `talvik format` with `arguments`, such as "storage:1"."""
+        is_recorded = self.config_path.parent == self.data_directory
+        source = ("--data", self.data_directory) if is_recorded else ("--config", self.config_path)
+        return self.call("format", *arguments, *source, check=check)
+
+    def _prepare_command(self, arguments):
+        """Returns the command of `arguments`, and applies `formats_disks` to it."""
+        words = list(map(str, arguments))
+        subcommand = words[0] if words and self.formats_disks else None
+        if subcommand == "up" and "--foreground" not in words:
+            words.append("--init")
+        elif subcommand == "node" and {"--id", "--config"} <= set(words[:-1]):
+            options = dict(zip(words, words[1:]))
+            self.call("format", f"{words[1]}:{options['--id']}", "--config", options["--config"],
+                      check=False)
+        elif subcommand == "run" and any(self.data_directory.glob("storage-*")):
+            self.format("trigger", "storage", "etcd", check=False)
+        elif subcommand == "restore-log":
+            self.format("etcd", check=False)
+        return [BINARY, *words]
+
     def call(self, *arguments, check=True, **options):
         """Runs `talvik ARGUMENTS` to its end and returns the CompletedProcess."""
-        result = subprocess.run([BINARY, *map(str, arguments)], env=self.environment, text=True,
+        result = subprocess.run(self._prepare_command(arguments), env=self.environment, text=True,
                                 capture_output=True, timeout=TIMEOUT_SECONDS, **options)
         assert not check or result.returncode == 0, result.stdout + result.stderr
         return result
@@ -112,7 +135,8 @@ class Cluster:
         """Starts `talvik ARGUMENTS` with its output in `output_path`."""
         with self.output_path.open("w") as output:
             self._launchers.append(subprocess.Popen(
-                [BINARY, *map(str, arguments)], env=self.environment, stdout=output, stderr=output))
+                self._prepare_command(arguments), env=self.environment, stdout=output,
+                stderr=output))
         return self._launchers[-1]
 
     def start_run(self, settings=None, faults=()):
@@ -197,7 +221,8 @@ class Cluster:
         role, index = node.split(":")
         with (self.directory / f"{role}-{index}.log").open("a") as log:
             self._unsupervised_nodes.append(subprocess.Popen(
-                [BINARY, "node", role, "--config", config_path or self.config_path, "--id", index],
+                self._prepare_command(
+                    ["node", role, "--config", config_path or self.config_path, "--id", index]),
                 env=self.environment, stdout=log, stderr=log, start_new_session=True, **options))
 
     def kill_nodes(self, *nodes):

@@ -99,3 +99,4 @@ def wait_for_stall(cluster):
 def erase_disk(cluster, node):
     """Gives a node that is down a new, empty disk."""
     shutil.rmtree(cluster.data_directory / node.replace(":", "-"))
+    cluster.format(node)

@@ -18,6 +18,7 @@ def start_with_small_disks(cluster, settings, faults, capacities):
     if subprocess.run([*command, "true"], cwd=cluster.data_directory).returncode != 0:
         pytest.skip("this user cannot create a mount namespace")
     result = subprocess.run(
-        [*command, BINARY, "up", cluster.write_scenario(settings, faults), "--data", "."],
+        [*command, BINARY, "up", cluster.write_scenario(settings, faults), "--data", ".",
+         "--init"],
         cwd=cluster.data_directory, env=cluster.environment, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -115,9 +115,9 @@ def test_ignore_log_of_another_cluster(members):
     result = subprocess.run([BINARY, "node", "etcd", "--config", members.config_path, "--id", "0"],
                             capture_output=True, text=True, timeout=60)
     assert result.returncode == 2 and "the disk of etcd:0 of cluster talvik" in result.stderr
-    # The operator renames the cluster by deleting the labels and restarting its supervisors.
-    for path in members.directory.glob("etcd-*/identity"):
-        path.unlink()
+    # The operator renames the cluster by renewing the labels and restarting its supervisors.
+    for member in members.members:
+        members.format_disk(member, "--renew")
     restart_members(members, dict.fromkeys(members.members, "intact"))
     assert len(members.check_log()) == 5
 
@@ -364,6 +364,7 @@ def test_prefer_returned_logs_to_a_later_empty_one(members, group_size):
         for member in group:
             shutil.copytree(members.directory / f"old-etcd-{member}",
                             members.get_data_directory(member), dirs_exist_ok=True)
+            members.format_disk(member, "--renew")
         members.start_all()
     restart_members(members, dict.fromkeys(members.members, "intact"))
     assert members.check_log() == expected

@@ -109,6 +109,7 @@ def test_start_each_host_of_cluster_file_separately(cluster):
     cluster.config_path = path
     cluster.call("up", path, "--host", "127.0.0.3")
     assert cluster.find_node("readout:3") and not cluster.find_node("manager:0")
+    cluster.format("trigger", "etcd", "storage:0")
     supervisor = cluster.spawn("up", path, "--host", "127.0.0.2", "--foreground")
     cluster.wait_for_status(lambda status: status["ready"])
     cluster.wait_for_output("nodes started")

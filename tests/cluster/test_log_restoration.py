@@ -56,7 +56,7 @@ def test_restore_each_member_from_running_storage_nodes(cluster):
     command = ["restore-log", "--config", cluster.config_path, "--to"]
     first_directory, *other_directories = list_etcd_directories(cluster)
     assert "no connection" in cluster.call(*command, first_directory, check=False).stderr
-    assert not list(first_directory.glob("*"))
+    assert not list(first_directory.glob("member-*"))
 
     for index in range(len(list(cluster.data_directory.glob("storage-*")))):
         cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", index)
@@ -447,7 +447,11 @@ def test_repeat_restoration_after_each_failed_sync(cluster):
 
 def test_sync_the_parent_of_each_new_directory(cluster):
     cluster.run()
-    result = trace_restoration(cluster, [cluster.directory / "new/host/etcd-0"])
+    host = cluster.directory / "new/host"
+    cluster.write_scenario({"cluster.data_directory": host})
+    trace = subprocess.run(["strace", "-fy", "-e", "trace=fsync", BINARY, "format", "etcd:0",
+                            "--config", cluster.scenario_path], capture_output=True, text=True)
+    result = trace_restoration(cluster, [host / "etcd-0"])
     [path] = cluster.directory.glob("new/**/restored-keys")
     for synced in [path, *path.parents[:path.parents.index(cluster.directory) + 1]]:
-        assert f"<{synced.resolve()}>)" in result.stderr
+        assert f"<{synced.resolve()}>)" in trace.stderr + result.stderr

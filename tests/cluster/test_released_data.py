@@ -211,7 +211,7 @@ def test_mark_continued_directories_so_that_released_builds_refuse_them(transfer
     # Those builds start only if the file has nothing but their label and, in 35c09291, a ledger
     # version of at most 5.
     for path, label in labels.items():
-        assert re.fullmatch(re.escape(label) + r"ledger version ([6-9]|\d\d+)\n",
+        assert re.fullmatch(re.escape(label) + r"ledger version ([6-9]|\d\d+)\ndisk \w+ adopted\n",
                             path.read_text())
 
 

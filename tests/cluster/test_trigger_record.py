@@ -99,6 +99,7 @@ def test_copy_the_record_of_a_trigger_disk_that_returns(cluster):
     wait_until(lambda: not cluster.find_node("trigger:0"))
     shutil.rmtree(path)
     original_path.rename(path)
+    cluster.format("trigger:0", "--renew")
     cluster.spawn("node", "trigger", "--config", cluster.config_path, "--id", 0)
     wait_until(lambda: list(map(list_files, directories)) == [names, names], timeout=30)
     cluster.wait_for_status(lambda status: status["settled"])

@@ -98,6 +98,7 @@ def restart_busy_trigger(cluster, detector, disk: str) -> int:
         shutil.rmtree(directory)
     if disk == "old":
         image.rename(directory)
+    cluster.format("trigger:0")
     cluster.signal_node("trigger:0", signal.SIGKILL)
     decided_count = status["decided_below"]
     return {"intact": 0, "old": decided_count - max_image_count, "empty": decided_count}[disk]

@@ -76,7 +76,7 @@ Bytes create_wal() {
 
 Corpus create_etcd_corpus() {
   const SupervisorStatus stopped{
-      .nonce = 1, .position = {1, 2, 3}, .records = {{1, LogPosition{1, 2, 3}}}};
+      .nonce = 1, .position = {1, 2, 3}, .highest_generation = 1, .disks = {{0, 1, {5}, 7}}};
   const SupervisorStatus running{
       .plan = GenerationPlan{2, 0, {1, 1, 1}}, .started = true, .voter = true};
   return {{"etcd_files", create_database()},

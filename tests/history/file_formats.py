@@ -91,6 +91,7 @@ LEDGER_RECORDS = [
     ("storage_retirement", {"node": "H"}),
     ("prescale_request", {"run": "I", "request_id": "Q",
                           "prescales": PRESCALE_CHANGE["prescales"]}),
+    ("node_disk", {"role": "B", "index": "H", "disk_id": "Q"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}

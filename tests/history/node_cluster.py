@@ -46,6 +46,7 @@ class NodeCluster:
         self.open_faults = {}  # By node.
         self.crashes = []
         (self.directory / "logs").mkdir()
+        self.format_disks("trigger", "storage", "etcd")
 
     def __enter__(self):
         for node in self.nodes:
@@ -58,6 +59,10 @@ class NodeCluster:
 
     def get_disk(self, node):
         return self.directory / "data" / node.replace(":", "-")
+
+    def format_disks(self, *arguments):
+        subprocess.run([self.talvik, "format", *arguments, "--config", self.config_path],
+                       check=True, stdout=subprocess.DEVNULL)
 
     def open_fault(self, action, node):
         self.close_fault(node)
@@ -124,6 +129,10 @@ class NodeCluster:
         shutil.rmtree(self.get_disk(node))
         if copy_path:
             subprocess.run(["cp", "--archive", copy_path, self.get_disk(node)], check=True)
+        # Like an operator, declare a disk that is not the discarded one.
+        labels = [path / "identity" for path in (self.get_disk(node), self.disk_copies[node][-1])]
+        if not labels[0].exists() or labels[0].read_bytes() != labels[1].read_bytes():
+            self.format_disks(node, "--renew")
         self.record_disk_fault(node, disk=copy_path.name if copy_path else "empty")
 
     def truncate_file(self, node, pattern, byte_count):

@@ -246,10 +246,13 @@ class Injector:
             path.rename(f"{old_path}.next")
             old_path.rename(path)
             os.rename(f"{old_path}.next", old_path)  # A later fault brings the replaced disk back.
+            if (path / "identity").read_bytes() != (old_path / "identity").read_bytes():
+                self.cluster.format_disk(node, "--renew")
         elif disk == "empty":
             shutil.rmtree(old_path, ignore_errors=True)
             if path.exists():
                 path.rename(old_path)
+            self.cluster.format_disk(node)
         elif node in self.replaceable.values() and not old_path.exists() and path.exists():
             fault["disk"] = "intact"
             subprocess.run(["cp", "-a", "--sparse=always", path, old_path], check=True)

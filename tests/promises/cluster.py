@@ -103,6 +103,10 @@ class Cluster:
                     pids[f"{arguments[2]}:{arguments[arguments.index('--id') + 1]}"] = pid
         return pids
 
+    def format_disk(self, node, *options):
+        subprocess.run([BINARY, "format", node, "--config", self.config_path, *options],
+                       stdout=subprocess.DEVNULL, check=True)
+
     def run_tool(self, *arguments):
         command = [BINARY, *map(str, arguments)]
         return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)

@@ -190,6 +190,7 @@ class Round:
             send_signal(target, signal.SIGSTOP)
             time.sleep(0.05)
             shutil.rmtree(self.cluster.data_directory / node.replace(":", "-"), ignore_errors=True)
+            self.cluster.format_disk(node)
             send_signal(target, signal.SIGKILL)
 
     def kill_during_recovery(self, node):

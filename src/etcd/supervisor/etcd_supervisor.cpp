@@ -8,13 +8,12 @@
 #include <deque>
 #include <thread>
 
-#include "base/expected_mount.h"
-#include "base/paths.h"
 #include "etcd/supervisor/etcd_admin.h"
 #include "etcd/supervisor/etcd_process.h"
 #include "etcd/supervisor/log_scrubber.h"
 #include "etcd/supervisor/member_store.h"
 #include "etcd/supervisor/status_exchange.h"
+#include "wire/disk_messages.h"
 
 namespace talvik {
 namespace {
@@ -62,7 +61,6 @@ struct Incarnation {
   uint64_t learner_id = 0;
   int64_t join_revision = 0;  ///< Covers every write that the old directory may have acknowledged.
   bool caught_up = false;
-  bool has_recorded_mounts = false;
   LogScrubber scrubber;
   Time scrub_time;                 ///< The earliest for the next page.
   ptrdiff_t started_count = 0;     ///< Of the members that were seen to have started the plan.
@@ -72,24 +70,26 @@ struct Incarnation {
 
 class Supervisor {
  public:
-  Supervisor(const EtcdSettings& settings, size_t index, std::function<void()> check_owner)
-      : check_owner_(std::move(check_owner)),
+  Supervisor(const EtcdSettings& settings, size_t index, MemberDisk disk)
+      : disk_(std::move(disk)),
         settings_(settings),
         cluster_name_(settings.cluster_name),
         index_(index),
         command_(settings, index),
-        directory_(settings.members.at(index).data_directory),
-        store_(directory_),
         exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor),
                   [this] { return is_interrupted(); }),
         admin_(settings, [this] { return is_interrupted(); }) {
     command_.check_ports();
+    if (disk_.id != 0) store_.emplace(settings.members.at(index).data_directory);
   }
 
-  void run() {
-    stop_etcd(0);
+  bool run(const std::function<bool()>& has_other_disk) {
+    store_ ? stop_etcd(0) : refuse_disk(describe_unformatted_disk(disk_.format_command));
     while (!stop_requested) {
-      if (!incarnation_) {
+      if (!status_.disk_refusal.empty()) {
+        if (has_other_disk()) return true;
+      } else if (!incarnation_) {
+        if (is_cold_start_refused_ && has_other_disk()) return true;
         advance_stopped_member();
       } else if (incarnation_->process->has_exited()) {
         handle_exit();
@@ -101,6 +101,7 @@ class Supervisor {
       sleep_for(
           std::clamp(unchanged_time / kPollBackoffDivisor, kMinPollInterval, kMaxPollInterval));
     }
+    return false;
   }
 
  private:
@@ -123,26 +124,30 @@ class Supervisor {
     spdlog::info("member {}", state);
   }
 
-  /// Throws if the disk of `directory_` has been unmounted, or that of another node covers it.
-  void check_mount() const {
-    check_owner_();
-    if (find_missing_mount(directory_))
-      throw std::runtime_error(fmt::format("the disk of {} is not mounted", directory_.string()));
+  void refuse_disk(const std::string& reason) {
+    spdlog::error("{}", reason);
+    status_ = {.disk_refusal = reason};
   }
 
   void stop_etcd(uint8_t next_timeout_level) {
     incarnation_.reset();
     exchange_.publish_status({});
-    check_mount();
-    const StoredLog& log = stored_log_ = store_.read_log();
+    const StoredLog& log = stored_log_ = store_->read_log();
+    const std::optional<DiskTable> disks = store_->read_disk_table();
+    disk_.is_new =
+        !disk_.is_adopted && disks && get_disk_record(*disks, index_).disk_id != disk_.id;
     status_ = {.nonce = draw_system_random() | 1,
                .position = log.position,
                .ledger_id = get_head(log.keys).ledger_id,
                .log_size_bytes = log.get_size_bytes(),
-               .records = log.records,
+               .highest_generation = log.highest_generation,
+               .restoration_sequence = log.restoration_sequence,
                .damaged = log.damaged,
                .timeout_level = next_timeout_level,
-               .mounts = read_mount_report(directory_)};
+               .disk = disk_,
+               .disks = disks.value_or(DiskTable{}),
+               .has_damaged_disk_table = !disks};
+    merge_disk_tables(status_.disks, log.disks);
     exchange_.publish_status(status_);
     report_state(fmt::format("is stopped at generation={} term={} write_count={}",
                              log.position.generation, log.position.term, log.position.write_count));
@@ -159,12 +164,19 @@ class Supervisor {
                          ? Duration{}
                          : std::min(2 * restart_delay_ + kMinPollInterval, kMaxRestartDelay);
     report_state("has exited");
+    const bool was_learner = !status_.voter;
     stop_etcd(0);
+    // etcd allows one learner, so this one would keep the other members from rejoining.
+    if (was_learner) {
+      const ClusterView view = exchange_.fetch_view();
+      if (const auto contact = find_quorum_member(view)) remove_stale_members(*contact, view);
+    }
     sleep_for(restart_delay_);
   }
 
   void advance_stopped_member() {
     const ClusterView view = exchange_.fetch_view();
+    is_cold_start_refused_ = find_cold_start_refusal(view).has_value();
     // The clock keeps generation numbers unique even if every disk has forgotten the highest one.
     std::visit(Overloaded{[&](const Wait& wait) { report_wait(wait.reason); },
                           [&](const Form& form) { form_cluster(form.plan); },
@@ -178,10 +190,10 @@ class Supervisor {
   }
 
   void form_cluster(const GenerationPlan& plan) {
-    // After a mount or an unmount, `plan` describes another directory than this one.
-    if (read_mount_report(directory_).mount_points != status_.mounts.mount_points)
-      return stop_etcd(status_.timeout_level);
-    EtcdLaunch launch{.timeout_level = plan.timeout_level};
+    // Once all members have published `plan`, it may be seeded, so the disk must show it first.
+    std::optional<std::filesystem::path> directory = prepare_directory(plan.generation, plan.disks);
+    if (!directory) return;
+    EtcdLaunch launch{.data_directory = *directory, .timeout_level = plan.timeout_level};
     fast_write_count_ = 0;
     for (size_t member = 0; member < plan.nonces.size(); ++member) {
       launch.peer_urls.push_back(command_.format_peer_url(member, plan.nonces[member]));
@@ -189,8 +201,8 @@ class Supervisor {
     launch.own_peer_url = launch.peer_urls[index_];
     std::vector<etcd::Transaction> seed;
     if (plan.seed_member == index_)
-      seed = build_seed_transactions(stored_log_.create_seed_keys(cluster_name_, plan.mounts));
-    if (!start_etcd(plan, launch)) return;
+      seed = build_seed_transactions(stored_log_.create_seed_keys(cluster_name_, plan.disks));
+    start_etcd(plan, launch);
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
     status_.voter = true;
     report_state(
@@ -199,7 +211,11 @@ class Supervisor {
 
   void rejoin_cluster(const Rejoin& rejoin, const ClusterView& view) {
     set_timeout_level(rejoin.timeout_level);
-    EtcdLaunch launch{.own_peer_url = command_.format_peer_url(index_, draw_system_random()),
+    const std::optional<DiskTable> disks = commit_disk(rejoin.contact);
+    const auto directory = disks ? prepare_directory(rejoin.plan.generation, *disks) : std::nullopt;
+    if (!directory) return;
+    EtcdLaunch launch{.data_directory = *directory,
+                      .own_peer_url = command_.format_peer_url(index_, draw_system_random()),
                       .joins_existing_cluster = true,
                       .timeout_level = has_fast_writes() ? uint8_t{0} : rejoin.timeout_level};
     const auto stored = admin_.read_head(rejoin.contact);
@@ -207,17 +223,51 @@ class Supervisor {
                               ? admin_.add_learner(rejoin.contact, launch.own_peer_url)
                               : std::nullopt;
     if (!stored || !addition) {
+      std::filesystem::remove_all(*directory);
       report_state("cannot rejoin yet: " + admin_.get_last_error());
       return;
     }
     for (const etcd::Member& member : addition->members()) {
       std::ranges::copy(member.peer_urls(), std::back_inserter(launch.peer_urls));
     }
-    if (!start_etcd(rejoin.plan, launch)) return;
+    start_etcd(rejoin.plan, launch);
     incarnation_->learner_id = addition->added().id();
     incarnation_->join_revision = stored->revision;
     status_.seeded = true;
     report_state(fmt::format("joins generation={} as a learner", rejoin.plan.generation));
+  }
+
+  /// Returns the DiskTable of the running log, once it has this member's disk. A new disk is
+  /// committed before its member joins, so that the other members alone hold that write.
+  std::optional<DiskTable> commit_disk(size_t contact) {
+    etcd::KeyRange request;
+    request.set_key(kDisksKey);
+    const std::optional<etcd::RangeResult> result = admin_.read_range(contact, request);
+    const std::string value = result && result->pairs_size() == 1 ? result->pairs(0).value() : "";
+    auto disks = decode<DiskTable>(strip_checksum(kDisksKey, value).value_or(ByteView{}));
+    if (!disks) {
+      report_state("cannot rejoin yet: no intact disk table: " + admin_.get_last_error());
+      return std::nullopt;
+    }
+    DiskRecord& record = disks->at(index_);
+    if (record.disk_id == disk_.id) return disks;
+    if (disk_.may_follow(record)) {
+      record.set_disk_id(disk_.id);
+      admin_.commit_transaction(contact, build_swap_transaction(kDisksKey, value, encode(*disks)));
+    } else {
+      refuse_disk(describe_replaced_disk(disk_.format_command));
+    }
+    return std::nullopt;
+  }
+
+  /// Stores `disks`, and returns a new member directory, unless the disk is full.
+  std::optional<std::filesystem::path> prepare_directory(uint64_t generation,
+                                                         const DiskTable& disks) {
+    if (store_->read_disk_table() == disks || store_->store_disk_table(disks))
+      return store_->create_member_directory(generation);
+    stop_etcd(0);
+    sleep_for(kFullDiskRetryDelay);
+    return std::nullopt;
   }
 
   /// Removes this member's previous identity. etcd allows one learner, so it also removes one whose
@@ -238,31 +288,19 @@ class Supervisor {
     return true;
   }
 
-  /// Returns false, and leaves the member stopped, if the disk has no space for `plan`.
-  bool start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
+  void start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
     if (launch.timeout_level > 0) {
       spdlog::warn("timeout_level={} lengthens etcd.election_timeout, because elections stalled",
                    launch.timeout_level);
     }
     set_timeout_level(launch.timeout_level);
-    check_mount();
-    // Once all members have published `plan`, it may be seeded, so the disk must show it first.
-    launch.data_directory = store_.create_member_directory(plan.generation);
-    if (!MemberStore::store_plan(launch.data_directory, plan,
-                                 plan.seed_member == index_ && !launch.joins_existing_cluster)) {
-      stop_etcd(0);
-      sleep_for(kFullDiskRetryDelay);
-      return false;
-    }
     status_ = {.timeout_level = launch.timeout_level, .plan = plan};
     exchange_.publish_status(status_);
     stored_log_ = {};
-    mounts_ = read_mount_report(directory_);
     launch.seed_size_bytes = plan.seed_size_bytes;
     incarnation_ = {launch.data_directory,
                     std::make_unique<EtcdProcess>(command_.build_arguments(launch),
-                                                  store_.get_lock_descriptor())};
-    return true;
+                                                  store_->get_lock_descriptor())};
   }
 
   void set_timeout_level(uint8_t level) {
@@ -329,38 +367,9 @@ class Supervisor {
     incarnation_->stall_time.reset();
     incarnation_->seed.clear();
     if (!std::exchange(incarnation_->caught_up, true)) {
-      store_.retire_old_directories(incarnation_->directory, head);
+      store_->retire_old_directories(incarnation_->directory, head);
     }
-    if (!incarnation_->has_recorded_mounts) incarnation_->has_recorded_mounts = record_mounts();
     report_state("is a voter with a quorum");
-  }
-
-  /// Stores this member's mount points in the log, because an absent mount may leave no trace on
-  /// its host. Returns false if the etcd of `contact` does not answer.
-  bool commit_mounts(size_t contact) {
-    etcd::KeyRange request;
-    request.set_key(format_mounts_key(index_));
-    const std::optional<etcd::RangeResult> result = admin_.read_range(contact, request);
-    if (!result) return false;
-    KeyValueMap stored;
-    for (const etcd::KeyValue& pair : result->pairs()) stored[pair.key()] = pair.value();
-    const std::optional<VoterMounts> recorded = get_member_mounts(stored, index_);
-    const VoterMounts current{mounts_.mount_points,
-                              static_cast<uint64_t>(incarnation_->join_revision)};
-    return (recorded && recorded->mount_points == current.mount_points) ||
-           admin_.commit_transaction(contact, build_mounts_transaction(index_, current));
-  }
-
-  /// Like commit_mounts for a voter, and then stores the mount points in its directory.
-  bool record_mounts() {
-    if (!commit_mounts(index_)) return false;
-    try {
-      if (mounts_.mount_points != mounts_.previous_mount_points)
-        replace_file(directory_ / kMountListName, mounts_.format_mount_list());
-    } catch (const std::system_error& error) {
-      spdlog::warn("cannot write {}: {}", kMountListName, error.what());
-    }
-    return true;
   }
 
   bool has_fast_writes() const { return fast_write_count_ == kMinFastWriteCount; }
@@ -430,32 +439,28 @@ class Supervisor {
 
   /// etcd's own readiness test passes at 90% of the leader's index, hence the revision test.
   /// The old directory goes after the promotion, so the received values are verified before it.
-  /// The mounts are committed before it too, so that the other members alone hold that write.
   void promote_learner(const ClusterView& view) {
     const std::optional<size_t> contact = find_quorum_member(view);
     const std::optional<int64_t> revision = contact ? admin_.read_revision(index_) : std::nullopt;
-    if (revision >= incarnation_->join_revision && commit_mounts(*contact) && verify_values()) {
+    if (revision >= incarnation_->join_revision && verify_values()) {
       status_.voter = admin_.promote_learner(*contact, incarnation_->learner_id);
     }
   }
 
   void commit_seed() {
     std::deque<etcd::Transaction>& seed = incarnation_->seed;
-    if (!seed.empty()) MemberStore::record_seeding(incarnation_->directory);
     while (!seed.empty() && admin_.commit_transaction(index_, seed.front())) {
       seed.pop_front();
       incarnation_->stall_time.reset();
     }
   }
 
-  std::function<void()> check_owner_;
+  MemberDisk disk_;
   EtcdConfig settings_;
   std::string cluster_name_;
   size_t index_;
   EtcdCommand command_;
-  std::filesystem::path directory_;
-  MemberStore store_;
-  MountReport mounts_;
+  std::optional<MemberStore> store_;  // Unless the directory is unformatted.
   StatusExchange exchange_;
   EtcdAdmin admin_;
   SupervisorStatus status_;
@@ -464,6 +469,7 @@ class Supervisor {
   Duration stall_timeout_{};
   Duration restart_delay_{};
   bool has_had_quorum_ = false;
+  bool is_cold_start_refused_ = false;
   int failed_start_count_ = 0;
   int fast_write_count_ = 0;
   Time write_sample_time_;
@@ -473,11 +479,10 @@ class Supervisor {
 
 }  // namespace
 
-int run_etcd_supervisor(const EtcdSettings& settings, uint16_t index,
-                        std::function<void()> check_owner) {
+bool run_etcd_supervisor(const EtcdSettings& settings, uint16_t index, const MemberDisk& disk,
+                         const std::function<bool()>& has_other_disk) {
   install_signal_handlers();
-  Supervisor(settings, index, std::move(check_owner)).run();
-  return 0;
+  return Supervisor(settings, index, disk).run(has_other_disk);
 }
 
 }  // namespace talvik

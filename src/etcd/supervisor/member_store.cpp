@@ -7,7 +7,6 @@
 
 #include <charconv>
 #include <fstream>
-#include <set>
 #include <thread>
 
 #include "base/paths.h"
@@ -21,8 +20,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
-constexpr const char* kUnseededMarker = "unseeded";
-constexpr const char* kPlanFile = "plan";
+constexpr const char* kDiskTableFile = "disks";
+/// Ledger version 5 has such keys.
+constexpr std::string_view kObsoleteKeyPrefix = "mounts/";
 constexpr Duration kLockTimeout = 5s;
 constexpr const char* kRestoredKeysFile = "restored-keys";
 
@@ -49,6 +49,7 @@ std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
     const uint64_t first_sequence = get_head(contents.keys).first_sequence;
     std::erase_if(contents.keys, [&](const auto& pair) {
       return is_damaged_label(pair.first, pair.second) ||
+             pair.first.starts_with(kObsoleteKeyPrefix) ||
              parse_entry_key(pair.first).value_or(first_sequence) < first_sequence;
     });
     verify_log(contents.keys);
@@ -59,46 +60,33 @@ std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
   return std::nullopt;
 }
 
+/// The value of kSeedKey.
+struct SeedPosition {
+  uint64_t generation = 0;
+  uint64_t term = 0;
+  uint64_t write_count = 0;
+  TALVIK_FIELDS(generation, term, write_count)
+};
+
+template <class Value>
+std::optional<Value> find_value(const KeyValueMap& keys, const char* key) {
+  const auto value = keys.find(key);
+  if (value == keys.end()) return std::nullopt;
+  return decode<Value>(strip_checksum(key, value->second).value_or(ByteView{}));
+}
+
 LogPosition get_position(uint64_t generation, const MemberContents& contents) {
   const LogHead head = get_head(contents.keys);
   if (head.write_count == 0 && head.position.sequence == 0) return {};
-  if (const auto value = contents.keys.find(kSeedKey); value != contents.keys.end()) {
-    const auto seed =
-        decode<LogPosition>(strip_checksum(kSeedKey, value->second).value_or(ByteView{}));
-    if (seed && seed->write_count == head.write_count) return *seed;
-  }
-  return {generation, contents.term, head.write_count};
-}
-
-void fill_mounts(const KeyValueMap& keys, GenerationRecord& record) {
-  for (size_t member = 0; member < kSearchedMemberCount; ++member) {
-    const std::optional<VoterMounts> mounts = get_member_mounts(keys, member);
-    if (!mounts) continue;
-    record.mounts.resize(member + 1);
-    record.mounts[member] = mounts->mount_points;
-    record.mounts_revision = std::max(record.mounts_revision, mounts->join_revision);
-  }
-}
-
-/// Returns `std::nullopt` if `directory` has no intact plan.
-std::optional<GenerationPlan> read_plan(const fs::path& directory) {
-  try {
-    const std::string text = read_file_if_exists(directory / kPlanFile).value_or("");
-    return decode<GenerationPlan>(strip_checksum(kPlanFile, text).value_or(ByteView{}));
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot read the plan in {}: {}", directory.string(), error.what());
-  }
-  return std::nullopt;
-}
-
-/// Removes etcd's files from `directories`, and each directory whose plan adds no information.
-void clean_failed_starts(const std::multimap<uint64_t, fs::path, std::greater<>>& directories) {
-  std::set<std::pair<LogPosition, MemberMounts>> kept_plans;
-  for (const auto& [generation, directory] : directories) {
-    const std::optional<GenerationPlan> plan = read_plan(directory);
-    const bool is_kept = plan && kept_plans.emplace(plan->seed_position, plan->mounts).second;
-    fs::remove_all(is_kept ? directory / "member" : directory);
-  }
+  LogPosition position{generation, contents.term, head.write_count};
+  const auto seed = find_value<SeedPosition>(contents.keys, kSeedKey);
+  if (seed && seed->write_count == head.write_count)
+    position = {seed->generation, seed->term, seed->write_count};
+  // Until a manager has written to a restored log, any other log is preferred.
+  if (position.generation != kRestoredGeneration)
+    position.restoration_sequence =
+        find_value<uint64_t>(contents.keys, kRestorationKey).value_or(0);
+  return position;
 }
 
 /// True if the log that ends at `current` has all that `old`, of another generation, may have
@@ -117,14 +105,12 @@ uint64_t StoredLog::get_size_bytes() const {
 }
 
 KeyValueMap StoredLog::create_seed_keys(const std::string& cluster_name,
-                                        const MemberMounts& mounts) const {
+                                        const DiskTable& disks) const {
   KeyValueMap seed_keys = keys;
-  for (size_t member = 0; member < mounts.size(); ++member) {
-    if (const auto& mount_points = mounts[member])
-      apply_transaction(build_mounts_transaction(member, {*mount_points}), seed_keys);
-  }
+  seed_keys[kDisksKey] = add_checksum(kDisksKey, encode(disks));
   seed_keys[kClusterKey] = add_checksum(kClusterKey, view_text(cluster_name));
-  seed_keys[kSeedKey] = add_checksum(kSeedKey, encode(position));
+  seed_keys[kSeedKey] = add_checksum(
+      kSeedKey, encode(SeedPosition{position.generation, position.term, position.write_count}));
   if (keys.contains(kHeadKey)) {
     LogHead head = get_head(keys);
     head.cold_start_id = draw_system_random();
@@ -135,8 +121,6 @@ KeyValueMap StoredLog::create_seed_keys(const std::string& cluster_name,
 
 MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) {
   try {
-    create_durable_directories(directory_);
-    sync_path(directory_ / "..");  // Its creator may have been killed before that sync.
     lock_ = open_or_create(directory_ / "lock");
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use etcd's data directory: {}", error.what()));
@@ -153,33 +137,29 @@ MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) 
 StoredLog MemberStore::read_log() const {
   StoredLog log;
   fs::path best_directory;
-  std::multimap<uint64_t, fs::path, std::greater<>> failed_starts;
+  std::vector<fs::path> failed_starts;
   for (const auto& [directory, generation] : list_member_directories()) {
+    log.highest_generation = std::max(log.highest_generation, generation);
     const bool caught_up = fs::exists(directory / kCaughtUpMarker);
-    if (!caught_up) failed_starts.emplace(generation, directory);
-    GenerationRecord& record = log.records.emplace_back(GenerationRecord{
-        .generation = generation, .is_unseeded = fs::exists(directory / kUnseededMarker)});
+    if (!caught_up) failed_starts.push_back(directory);
     std::optional<MemberContents> contents = read_seeded_contents(directory);
     if (!contents) {
       if (caught_up) spdlog::error("the log in {} is damaged", directory.string());
       log.damaged |= caught_up;
-      if (const std::optional<GenerationPlan> plan = read_plan(directory)) {
-        record.position = plan->seed_position;
-        record.mounts = plan->mounts;
-      }
       continue;
     }
-    const LogPosition position = get_position(generation, *contents);
-    record.position = position;
-    fill_mounts(contents->keys, record);
-    if (position > log.position) {
+    merge_disk_tables(log.disks,
+                      find_value<DiskTable>(contents->keys, kDisksKey).value_or(DiskTable{}));
+    if (const LogPosition position = get_position(generation, *contents); position > log.position) {
       log.position = position;
       log.keys = std::move(contents->keys);
       best_directory = directory;
     }
   }
-  std::erase_if(failed_starts, [&](const auto& start) { return start.second == best_directory; });
-  clean_failed_starts(failed_starts);
+  log.restoration_sequence = find_value<uint64_t>(log.keys, kRestorationKey).value_or(0);
+  for (const fs::path& directory : failed_starts) {
+    if (directory != best_directory) fs::remove_all(directory);
+  }
   return log;
 }
 
@@ -195,21 +175,26 @@ fs::path MemberStore::create_member_directory(uint64_t generation) const {
   return path;
 }
 
-bool MemberStore::store_plan(const fs::path& directory, const GenerationPlan& plan,
-                             bool is_unseeded) {
-  if (is_unseeded) open_or_create(directory / kUnseededMarker);
+std::optional<DiskTable> MemberStore::read_disk_table() const {
   try {
-    replace_file(directory / kPlanFile, add_checksum(kPlanFile, encode(plan)));
+    const std::optional<std::string> text = read_file_if_exists(directory_ / kDiskTableFile);
+    if (!text) return DiskTable{};
+    return decode<DiskTable>(strip_checksum(kDiskTableFile, *text).value_or(ByteView{}));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot read the disk table: {}", error.what());
+  }
+  return std::nullopt;
+}
+
+bool MemberStore::store_disk_table(const DiskTable& disks) const {
+  try {
+    replace_file(directory_ / kDiskTableFile, add_checksum(kDiskTableFile, encode(disks)));
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_space_on_device) throw;
-    spdlog::warn("cannot store the plan in {}: {}", directory.string(), error.what());
+    spdlog::warn("cannot store the disk table: {}", error.what());
     return false;
   }
   return true;
-}
-
-void MemberStore::record_seeding(const fs::path& directory) {
-  if (fs::remove(directory / kUnseededMarker)) sync_path(directory);
 }
 
 void MemberStore::retire_old_directories(const fs::path& current, const LogHead& head) const {
@@ -239,7 +224,8 @@ void MemberStore::retire_old_directories(const fs::path& current, const LogHead&
 }
 
 // The old directories go last: after a failure, a damaged one must still prevent an empty log.
-void MemberStore::replace_log(const KeyValueMap& keys) const {
+void MemberStore::replace_log(KeyValueMap keys) const {
+  keys[kRestorationKey] = add_checksum(kRestorationKey, encode(get_head(keys).position.sequence));
   const std::map<fs::path, uint64_t> old_directories = list_member_directories();
   const fs::path path = create_member_directory(kRestoredGeneration) / kRestoredKeysFile;
   std::ofstream file(path, std::ios::binary);

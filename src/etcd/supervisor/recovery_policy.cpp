@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+
+#include "wire/disk_messages.h"
 
 namespace talvik {
 namespace {
@@ -43,96 +44,26 @@ bool is_seed_outvoted(const ClusterView& view, size_t seed_member) {
   });
 }
 
-/// Returns advice for the operator if `member` last voted from another directory of the same path,
-/// which was on `recorded_mount_points`.
-std::optional<std::string> describe_mount_change(
-    size_t member, const MountReport& mounts,
-    const std::vector<std::string>& recorded_mount_points) {
-  const std::string directory = fmt::format("{}/etcd-{}", mounts.host_directory, member);
-  if (const auto mount_point = mounts.find_missing_mount_point(recorded_mount_points))
-    return describe_missing_mount(*mount_point, directory);
-  for (const std::string& mount_point : mounts.mount_points) {
-    // A directory that was moved onto a mount does not list it yet.
-    if (std::ranges::count(recorded_mount_points, mount_point) > 0 ||
-        std::ranges::count(mounts.previous_mount_points, mount_point) == 0) {
-      continue;
-    }
-    return fmt::format(
-        "{} covers the directory in which the member last ran; unmount it, or remove that line "
-        "from {}/{} to give up that directory, and restart the node",
-        mount_point, directory, kMountListName);
-  }
-  return std::nullopt;
+DiskTable find_latest_disks(const ClusterView& view) {
+  DiskTable disks(view.size());
+  for (const OptionalStatus& status : view) merge_disk_tables(disks, status->disks);
+  return disks;
 }
 
-std::vector<GenerationRecord> list_records(const ClusterView& view) {
-  std::vector<GenerationRecord> records;
-  for (const OptionalStatus& status : view)
-    records.insert(records.end(), status->records.begin(), status->records.end());
-  return records;
-}
-
-bool is_older(const GenerationRecord& record, const GenerationRecord& other) {
-  return std::tie(record.generation, record.position, record.mounts_revision) <
-         std::tie(other.generation, other.position, other.mounts_revision);
-}
-
-/// Returns the generations that may have an acknowledged write beyond `position`, each with the
-/// mounts on which `records` place its logs. A seed has every such write of the earlier ones.
-std::map<uint64_t, std::vector<MemberMounts>> list_candidate_generations(
-    const std::vector<GenerationRecord>& records, const LogPosition& position) {
-  GenerationRecord latest;  // Of those at `position`.
-  for (const GenerationRecord& record : records) {
-    if (record.position == position && is_older(latest, record)) latest = record;
+/// Returns why the directory of a stopped member may not be the one in which it last voted.
+std::string find_disk_defect(const SupervisorStatus& status, const DiskRecord& record,
+                             const SupervisorStatus& seed) {
+  if (status.has_damaged_disk_table) {
+    return "its file `disks` is damaged; check that no other member runs on a replaced disk, "
+           "delete that file, and restart the node";
   }
-  const auto is_unwritten = [&](uint64_t generation) {
-    return generation > position.generation &&
-           std::ranges::any_of(records, [&](const GenerationRecord& record) {
-             if (record.generation == generation) return record.is_unseeded;
-             return record.generation > generation && record.position &&
-                    record.position->generation < generation;
-           });
-  };
-  std::map<uint64_t, std::vector<MemberMounts>> candidates;
-  for (const GenerationRecord& record : records) {
-    if (!record.position || is_older(record, latest)) continue;
-    if (!is_unwritten(record.generation)) candidates[record.generation].push_back(record.mounts);
-    if (*record.position > position)
-      candidates[record.position->generation].push_back(record.mounts);
-  }
-  return candidates;
-}
-
-std::optional<std::string> find_mount_change(size_t member, const MountReport& mounts,
-                                             const std::vector<MemberMounts>& recorded_mounts) {
-  for (const MemberMounts& recorded : recorded_mounts) {
-    if (member >= recorded.size() || !recorded[member]) continue;
-    if (auto advice = describe_mount_change(member, mounts, *recorded[member])) return advice;
-  }
-  return std::nullopt;
-}
-
-/// Returns why an unmounted or covered directory may have an acknowledged write beyond `position`.
-/// Two members had that write in a directory of its generation, so both must lack that directory.
-std::optional<std::string> find_unmounted_log(const ClusterView& view,
-                                              const LogPosition& position) {
-  for (const auto& [generation, mounts] :
-       list_candidate_generations(list_records(view), position)) {
-    std::vector<std::string> reasons;
-    size_t absent_directory_count = 0;
-    for (size_t member = 0; member < view.size(); ++member) {
-      const SupervisorStatus& status = *view[member];
-      const auto advice = find_mount_change(member, status.mounts, mounts);
-      if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
-      if (advice || status.damaged ||
-          std::ranges::count(status.records, generation, &GenerationRecord::generation) == 0) {
-        ++absent_directory_count;
-      }
-    }
-    if (absent_directory_count > 1 && !reasons.empty())
-      return fmt::format("{}", fmt::join(reasons, ". "));
-  }
-  return std::nullopt;
+  // An earlier release may have left an old log in a mount point.
+  const bool is_outdated = status.disk.is_adopted && record.disk_id == 0 &&
+                           (status.position.generation != seed.position.generation ||
+                            status.ledger_id != seed.ledger_id);
+  return is_outdated || !status.disk.may_follow(record)
+             ? describe_replaced_disk(status.disk.format_command)
+             : "";
 }
 
 size_t find_seed_member(const ClusterView& view) {
@@ -147,25 +78,45 @@ StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t m
   plan.seed_member = find_seed_member(view);
   if (plan.seed_member != self)
     return Wait{fmt::format("etcd:{} is the seed member", plan.seed_member)};
+  uint64_t restoration_sequence = view[self]->restoration_sequence;
+  plan.disks = find_latest_disks(view);
+  for (const DiskRecord& record : plan.disks) {
+    restoration_sequence = std::max(restoration_sequence, record.restoration_sequence);
+    plan.generation = std::max(plan.generation, record.generation + 1);
+  }
   for (const OptionalStatus& status : view) {
-    for (const GenerationRecord& record : status->records)
-      plan.generation = std::max(plan.generation, record.generation + 1);
+    plan.generation = std::max(plan.generation, status->highest_generation + 1);
     plan.timeout_level = std::max(plan.timeout_level, status->timeout_level);
     plan.nonces.push_back(status->nonce);
-    plan.mounts.emplace_back(status->mounts.mount_points);
+  }
+  plan.disks.resize(view.size());
+  for (size_t member = 0; member < view.size(); ++member) {
+    DiskRecord& record = plan.disks[member];
+    record.restoration_sequence = restoration_sequence;
+    record.generation = plan.generation;
+    record.set_disk_id(view[member]->disk.id);
   }
   plan.seed_size_bytes = view[self]->log_size_bytes;
-  plan.seed_position = view[self]->position;
   return Form{plan};
 }
 
 }  // namespace
 
 std::optional<std::string> find_cold_start_refusal(const ClusterView& view) {
-  if (view.empty() || !std::ranges::all_of(view, is_stopped)) return std::nullopt;
-  const size_t seed_member = find_seed_member(view);
+  const bool are_all_stopped = !view.empty() && std::ranges::all_of(view, is_stopped);
+  const size_t seed_member = are_all_stopped ? find_seed_member(view) : 0;
+  const DiskTable disks = are_all_stopped ? find_latest_disks(view) : DiskTable{};
+  std::vector<std::string> reasons;
+  for (size_t member = 0; member < view.size(); ++member) {
+    if (!view[member]) continue;
+    const std::string reason =
+        are_all_stopped ? find_disk_defect(*view[member], disks[member], *view[seed_member])
+                        : view[member]->disk_refusal;
+    if (!reason.empty()) reasons.push_back(fmt::format("etcd:{}: {}", member, reason));
+  }
+  if (!reasons.empty()) return fmt::format("{}", fmt::join(reasons, ". "));
+  if (!are_all_stopped) return std::nullopt;
   const LogPosition& position = view[seed_member]->position;
-  if (auto reason = find_unmounted_log(view, position)) return reason;
   if (position == LogPosition{} &&
       std::ranges::any_of(view, [](const OptionalStatus& status) { return status->damaged; })) {
     return "no member has a readable log and one is damaged; restore a data directory";

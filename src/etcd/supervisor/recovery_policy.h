@@ -1,15 +1,18 @@
 // The decisions of an etcd supervisor, as functions of the statuses that all supervisors publish.
 //
-// Safety rests on two rules. No etcd data directory is started twice, so a rolled-back disk never
+// Safety rests on three rules. No etcd data directory is started twice, so a rolled-back disk never
 // votes. A new generation accepts writes only after every supervisor has adopted its plan, which
-// proves that all were stopped, with the reported positions, when the seed member made it. Stopping
+// proves that all were stopped, with the reported positions, when the seed member made it. A member
+// takes part only with the disk that the members have recorded for it, or with a new one. Stopping
 // etcd is always safe, so timeouts affect only availability. See docs/outcome-log.md.
 #pragma once
 
 #include <compare>
+#include <optional>
+#include <tuple>
+#include <variant>
 
-#include "base/codec.h"
-#include "wire/mount_messages.h"
+#include "etcd/supervisor/disk_table.h"
 
 namespace talvik {
 
@@ -19,12 +22,16 @@ struct LogPosition {
   uint64_t generation = 0;
   uint64_t term = 0;
   uint64_t write_count = 0;  ///< Of the LogHead. Unlike Raft's index, it has a checksum.
-  TALVIK_FIELDS(generation, term, write_count)
-  auto operator<=>(const LogPosition&) const = default;
+  /// The ledger entry with which `talvik restore-log` began this log, or 0. It outranks the other
+  /// fields, because the clocks that have numbered the lost generations may have been ahead.
+  uint64_t restoration_sequence = 0;
+  TALVIK_FIELDS(generation, term, write_count, restoration_sequence)
+  bool operator==(const LogPosition&) const = default;
+  auto operator<=>(const LogPosition& other) const {
+    return std::tie(restoration_sequence, generation, term, write_count) <=>
+           std::tie(other.restoration_sequence, other.generation, other.term, other.write_count);
+  }
 };
-
-/// By member: the MountReport::mount_points of the directory in which it runs, if they are known.
-using MemberMounts = std::vector<std::optional<std::vector<std::string>>>;
 
 /// Defines one generation: an etcd cluster from its formation to the next cold start.
 struct GenerationPlan {
@@ -33,40 +40,32 @@ struct GenerationPlan {
   std::vector<uint64_t> nonces;  ///< By member: the stop in which it may adopt this plan.
   uint8_t timeout_level = 0;     ///< The number of preceding generations that stalled.
   uint64_t seed_size_bytes = 0;  ///< Of the keys and values that the seed member copies.
-  LogPosition seed_position;
-  MemberMounts mounts;
-  TALVIK_FIELDS(generation, seed_member, nonces, timeout_level, seed_size_bytes, seed_position,
-                mounts)
+  DiskTable disks;               ///< Each member stores it before it adopts the plan.
+  TALVIK_FIELDS(generation, seed_member, nonces, timeout_level, seed_size_bytes, disks)
   bool operator==(const GenerationPlan&) const = default;
-};
-
-/// What one member directory shows of its generation: by its log, or else by its stored plan.
-struct GenerationRecord {
-  uint64_t generation = 0;
-  std::optional<LogPosition> position;  ///< Of the log, or else of the plan's seed.
-  MemberMounts mounts;
-  bool is_unseeded = false;  ///< It is the directory of a seed member that has copied no key.
-  uint64_t mounts_revision =
-      0;  ///< Orders the changes of `mounts`, which leave `position` as it is.
-  TALVIK_FIELDS(generation, position, mounts, is_unseeded, mounts_revision)
 };
 
 inline constexpr uint8_t kMaxTimeoutLevel = 3;
 
 struct SupervisorStatus {
   uint64_t fingerprint = 0;  ///< Of the protocol version, the cluster name and the addresses.
+  /// Unless it is empty, the member has no disk that it may use, and counts as unreachable.
+  std::string disk_refusal;
 
   // While etcd is stopped:
   uint64_t nonce = 0;  ///< Random, and new at each stop. 0 until `position` is known.
   LogPosition position;
-  uint64_t ledger_id = 0;                 ///< Of the log at `position`.
-  uint64_t log_size_bytes = 0;            ///< Of its keys and values.
-  std::vector<GenerationRecord> records;  ///< Of every directory, also one without a log.
+  uint64_t ledger_id = 0;             ///< Of the log at `position`.
+  uint64_t log_size_bytes = 0;        ///< Of its keys and values.
+  uint64_t highest_generation = 0;    ///< Of its member directories, also those without a log.
+  uint64_t restoration_sequence = 0;  ///< Of the log, even if no manager has written to it.
   /// A directory that once held the log is unreadable. While etcd runs: its values are damaged.
   bool damaged = false;
   /// Requested for the next generation. While etcd runs: that of this member.
   uint8_t timeout_level = 0;
-  MountReport mounts;  ///< Of this member's directory.
+  MemberDisk disk;
+  DiskTable disks;  ///< The latest records in the member's directory.
+  bool has_damaged_disk_table = false;
 
   // While etcd runs:
   std::optional<GenerationPlan> plan;
@@ -76,8 +75,9 @@ struct SupervisorStatus {
   bool has_quorum = false;  ///< The last linearizable read of the head succeeded.
   bool is_leader = false;   ///< Known only if `timeout_level` is above 0.
 
-  TALVIK_FIELDS(fingerprint, nonce, position, ledger_id, log_size_bytes, records, damaged,
-                timeout_level, mounts, plan, started, voter, seeded, has_quorum, is_leader)
+  TALVIK_FIELDS(fingerprint, disk_refusal, nonce, position, ledger_id, log_size_bytes,
+                highest_generation, restoration_sequence, damaged, timeout_level, disk, disks,
+                has_damaged_disk_table, plan, started, voter, seeded, has_quorum, is_leader)
 };
 
 /// By member, this one included; `std::nullopt` if the supervisor did not answer.
@@ -101,7 +101,8 @@ using StartDecision = std::variant<Wait, Form, Rejoin>;
 /// Decides for the stopped member `self`. A new generation is at least `min_generation`.
 StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_generation);
 
-/// Returns what the operator must do, if all members are stopped and a cold start is refused.
+/// Returns what the operator must do, if a member lacks its disk, or if all members are stopped and
+/// a cold start is refused.
 std::optional<std::string> find_cold_start_refusal(const ClusterView& view);
 
 /// Returns why the running member `self` can never regain a quorum, or `std::nullopt` if it may.

@@ -8,7 +8,7 @@ namespace talvik {
 namespace {
 
 constexpr const char* kGetStatusMethod = "/talvik.EtcdSupervisor/GetStatus";
-constexpr int kProtocolVersion = 2;
+constexpr int kProtocolVersion = 3;
 
 uint64_t compute_fingerprint(const EtcdSettings& settings) {
   const std::vector<std::string> addresses = list_member_addresses(settings, EtcdPort::kPeer);
@@ -58,6 +58,11 @@ ClusterView StatusExchange::fetch_view() {
   for (size_t member = 0; member < view.size(); ++member) {
     const RpcResult& result = results[member];
     view[member] = parse_status(result, fingerprint_);
+    if (view[member] && !view[member]->disk_refusal.empty()) {
+      last_error_ = fmt::format("etcd:{}: {}", member, view[member]->disk_refusal);
+      view[member].reset();
+      continue;
+    }
     if (view[member]) continue;
     last_error_ = fmt::format(
         "etcd:{}: {}", member,

@@ -18,7 +18,7 @@ class StatusExchange {
                  std::function<bool()> is_interrupted);
 
   void publish_status(SupervisorStatus status);
-  /// A supervisor with another cluster name or other member addresses counts as unreachable.
+  /// A supervisor with another cluster name, other member addresses or no disk is unreachable.
   ClusterView fetch_view();
   /// Why the last view lacks a member; empty if it is complete.
   const std::string& get_last_error() const { return last_error_; }

@@ -1,14 +1,13 @@
 #include "offline/restoration/log_restoration.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
-#include "base/paths.h"
+#include "config/disk_label.h"
 #include "etcd/supervisor/member_store.h"
 #include "ledger/ledger_state.h"
 #include "ledger/restoration.h"
 #include "offline/reader/ledger.h"
+#include "wire/disk_messages.h"
 
 namespace talvik {
 namespace {
@@ -36,10 +35,15 @@ LedgerState read_last_checkpoint(const Ledger& ledger) {
 }
 
 /// Returns why the archive of `node` is not among those of `ledger`, or an empty string.
-std::string describe_absence(const Dataset& dataset, const Ledger& ledger, uint16_t node) {
+std::string describe_absence(const Dataset& dataset, const Ledger& ledger, const LedgerState& state,
+                             const RestorationOptions& options, uint16_t node) {
   if (!dataset.storage_nodes.contains(node)) return "the directory or cluster file lacks it";
   if (ledger.get_node_errors().contains(node)) return ledger.get_node_errors().at(node);
-  return ledger.has_archive(dataset.storage_nodes.at(node)) ? "" : "it has no intact ledger file";
+  if (!ledger.has_archive(dataset.storage_nodes.at(node))) return "it has no intact ledger file";
+  const NodeId id{Role::kStorage, node};
+  return state.is_replaced_disk({id, options.read_disk_id(id)})
+             ? "another disk has replaced the mounted one"
+             : "";
 }
 
 /// Throws unless each storage node of the ledger and of the cluster file has answered, is given up,
@@ -59,7 +63,7 @@ void check_archives(const Dataset& dataset, const Ledger& ledger, const LedgerSt
     const bool is_retired =
         std::ranges::count(state.retired_storage_nodes, index) > 0 &&
         (index >= options.storage_node_count || options.retired_nodes.contains(node));
-    const std::string absence = describe_absence(dataset, ledger, index);
+    const std::string absence = describe_absence(dataset, ledger, state, options, index);
     if (unknown_names.erase(format_node_id(node)) > 0 || is_retired || absence.empty()) continue;
     absences += fmt::format("\n  {0}: {1}. If its disk is lost for good, add --give-up {0}",
                             format_node_id(node), absence);
@@ -100,20 +104,13 @@ void check_replaceable(const KeyValueMap& log, const std::filesystem::path& dire
 
 /// Throws InputError if no etcd member could use a log that this process writes to `directory`.
 void check_target_directory(const std::filesystem::path& directory) {
-  const std::optional<std::string> label = read_file_if_exists(directory / "identity");
-  if (label && !label->starts_with("etcd:")) {
+  const std::optional<DiskLabel> label = read_disk_label(directory);
+  if (label && !label->owner.starts_with("etcd:")) {
     throw InputError(
         fmt::format("--to {} is not the directory of an etcd member: see its file identity",
                     directory.string()));
   }
-  std::filesystem::path existing = std::filesystem::absolute(directory);
-  struct stat status {};
-  while (stat(existing.c_str(), &status) != 0 && existing.has_relative_path())
-    existing = existing.parent_path();
-  if (geteuid() != 0 || status.st_uid == 0) return;
-  throw InputError(fmt::format(
-      "{0} belongs to uid={1}, who could not read a log that root writes; use `sudo -u '#{1}'`",
-      existing.string(), status.st_uid));
+  check_directory_user(directory);
 }
 
 ReplayedLedger replay_archives(const Ledger& ledger) {
@@ -177,6 +174,10 @@ LogRestoration restore_log(const Dataset& dataset, const RestorationOptions& opt
   const KeyValueMap keys = create_log_keys(replayed, options.given_up);
   std::vector<MemberStore> stores;
   for (const std::filesystem::path& directory : options.etcd_directories) {
+    if (!is_formatted(directory)) {
+      throw InputError(fmt::format("--to {}: {}", directory.string(),
+                                   describe_unformatted_disk("talvik format etcd")));
+    }
     const StoredLog log = stores.emplace_back(directory).read_log();
     const LogHead head = get_head(log.keys);
     if (head.ledger_id != 0 && state.ledger_id != 0 && head.ledger_id != state.ledger_id) {

@@ -13,6 +13,8 @@ struct RestorationOptions {
   std::set<NodeId> retired_nodes;  ///< Likewise.
   /// The storage nodes, such as "storage:2", and the `etcd_directories` whose commits may be lost.
   std::set<std::string> given_up;
+  /// Returns the DiskLabel::disk_id of a storage node whose archive has been read.
+  std::function<uint64_t(NodeId)> read_disk_id;
 };
 
 struct LogRestoration {

@@ -53,6 +53,7 @@ void ActiveManager::handle_connect(NodeId peer, Time now) {
 }
 
 void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
+  disks_.handle_disconnect(peer);
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
   if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
@@ -69,9 +70,9 @@ void ActiveManager::update_members(Time now) {
 
 bool ActiveManager::handle_message(const Frame& frame, Time now) {
   receive_delay_.handle_message(now);
-  if (frame.type == MountReport::kType) {
-    return dispatch_message<MountReport>(frame, [&](const MountReport& report) {
-      if (const auto result = mounts_.handle_report(frame.peer, report))
+  if (frame.type == DiskReport::kType) {
+    return dispatch_message<DiskReport>(frame, [&](const DiskReport& report) {
+      if (const auto result = disks_.handle_report(frame.peer, report))
         transport_.send(frame.peer, *result);
     });
   }
@@ -320,7 +321,7 @@ void ActiveManager::write_entry(Time now) {
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
     recovery_.collect_reset(trigger_.status, run_time, records);
-    mounts_.collect_records(records);
+    disks_.collect_records(records);
     storage_.collect_records(records, now);
   }
   clock_.get_timeline().collect_records(ledger_, clock_.get_lower_bound(now), records, now);

@@ -10,7 +10,7 @@
 #include "roles/manager/scheduling/scheduler.h"
 #include "roles/manager/sources/source_monitor.h"
 #include "roles/manager/sources/source_recovery.h"
-#include "roles/manager/storage/mount_recorder.h"
+#include "roles/manager/storage/disk_recorder.h"
 #include "roles/manager/storage/storage_monitor.h"
 #include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
@@ -71,7 +71,7 @@ class ActiveManager {
   PeerState<TriggerStatus> trigger_;  // `status` is of the current run, or empty.
   SourceMonitor sources_;
   StorageMonitor storage_;
-  MountRecorder mounts_{ledger_};
+  DiskRecorder disks_{ledger_};
   Scheduler scheduler_;
   QualityMonitor quality_{scheduler_.get_filters()};
   MenuController menus_;

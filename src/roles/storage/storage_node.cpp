@@ -29,20 +29,19 @@ class StorageNode final : public Node {
                  transport,
                  ManagerFollower(transport),
                  FailureDomains(settings.members)},
-        monitor_(create_queue, incarnation),
+        monitor_(create_queue),
         write_queue_(monitor_.monitor_queue(create_queue())),
         ledger_queue_(monitor_.monitor_queue(create_queue())),
         maintenance_queue_(monitor_.monitor_queue(create_queue())),
         observe_archive_(std::move(observe_archive)),
-        get_copy_progress_(std::move(get_copy_progress)),
-        has_missing_mount_(settings.has_missing_mount) {}
+        get_copy_progress_(std::move(get_copy_progress)) {}
 
   /// A running job shares buffers with `writer_`, so it must end first.
   ~StorageNode() override { write_queue_.reset(); }
 
   void handle_connect(NodeId peer, Time /*now*/) override {
     if (peer.role == Role::kStorage) context_.peers.insert(peer.index);
-    if (peer.role == Role::kManager && !has_missing_mount_) sent_witnesses_[peer].reset();
+    if (peer.role == Role::kManager) sent_witnesses_[peer].reset();
   }
 
   void handle_disconnect(NodeId peer, Time /*now*/) override {
@@ -104,8 +103,7 @@ class StorageNode final : public Node {
       handle(manager, status, now);
     }
     send_witnesses();
-    observe_archive_(archive_.is_foreign() || monitor_.has_other_disk(),
-                     context_.ledger.position.sequence);
+    observe_archive_(archive_.is_foreign(), context_.ledger.position.sequence);
     if (archive_.is_foreign()) return wake_time;
     space_.add_stored_bytes(staging_.take_published_bytes());
     if (monitor_.take_loss_flag()) report_loss_();
@@ -127,7 +125,7 @@ class StorageNode final : public Node {
 
   bool is_writable() const {
     return archive_.is_healthy() && staging_.is_loaded() && writer_.is_writable() &&
-           !monitor_.is_unmounted();
+           !monitor_.is_erased();
   }
 
   bool handle(NodeId peer, const WitnessRequest& /*request*/, Time now) {
@@ -356,7 +354,6 @@ class StorageNode final : public Node {
   std::unique_ptr<DiskQueue> maintenance_queue_;
   ArchiveObserver observe_archive_;
   std::function<TriggerCopyProgress()> get_copy_progress_;
-  bool has_missing_mount_;
 
   std::function<void()> report_loss_ = [this] {
     reconciler_.start_sweep();

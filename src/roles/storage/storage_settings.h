@@ -12,8 +12,6 @@ struct StorageSettings : StorageConfig {
   StorageSettings(const Config& config);
 
   Membership members;
-  /// The node sends no Witness, so that a cold start counts its archive as absent, not as empty.
-  bool has_missing_mount = false;
 };
 
 }  // namespace talvik

@@ -202,6 +202,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("run_stop_sequence", status.run_stop_sequence);
   visit("storage_change_sequence", status.storage_change_sequence);
   visit("refused_nodes", status.refused_nodes);
+  visit("absent_disks", status.absent_disks);
   visit("menu", status.menu);
   visit("transfer", status.transfer);
   visit("ready", status.ready);

@@ -5,10 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include <sstream>
-#include "base/expected_mount.h"
 #include "base/log.h"
-#include "base/paths.h"
 #include "base/periodic_task.h"
+#include "config/disk_label.h"
 #include "http/server.h"
 #include "offline/query/queries.h"
 #include "offline/query/recorded_luminosity_blocks.h"
@@ -108,17 +107,13 @@ json run_query(const std::function<json()>& query) {
 
 class DataServer::Implementation {
  public:
-  Implementation(const Config& config, NodeId node, SampleBuffer* samples, bool awaits_mount_check)
-      : mount_report(read_mount_report(config.nodes.at(node).data_directory)),
-        label_path_(config.nodes.at(node).data_directory / "identity"),
-        label_(read_label()),
-        awaits_mount_check_(awaits_mount_check),
+  Implementation(const Config& config, NodeId node, SampleBuffer* samples, bool awaits_disk_result)
+      : label_path_(config.nodes.at(node).data_directory / kDiskLabelName),
+        had_label_(has_label()),
+        awaits_disk_result_(awaits_disk_result),
         files_(open_node_directory(config.nodes.at(node).data_directory, node.role)),
         scanner_(files_, {files_}, count_usable_cpus()),
         server_(config, node, kServerThreadCount) {
-    has_seen_label_ = has_label();
-    if (const auto missing_mount = find_missing_mount(config.nodes.at(node).data_directory))
-      finish_mount_check(missing_mount);
     add_binary_route("/v1/files/runs", [this](auto&) { return encode(files_->list_runs()); });
     add_trigger_file_routes(node.role);
     if (node.role == Role::kTrigger) {
@@ -146,28 +141,26 @@ class DataServer::Implementation {
   TriggerCopyProgress get_copy_progress() const { return copier_->get_copy_progress(); }
   void set_members(const Config& config) { copier_->set_members(config); }
 
-  std::optional<std::string> get_missing_mount() const {
-    const std::lock_guard lock(mount_mutex_);
-    return missing_mount_;
+  void set_disk_refusal(const std::string& refusal) {
+    const std::lock_guard lock(refusal_mutex_);
+    disk_refusal_ = refusal;
+    awaits_disk_result_ = false;
   }
 
-  void finish_mount_check(const std::optional<std::string>& missing_mount) {
-    if (missing_mount) {
-      spdlog::error("{}", *missing_mount);
-      const std::lock_guard lock(mount_mutex_);
-      missing_mount_ = missing_mount;
-    }
-    awaits_mount_check_ = false;
-  }
-
-  const MountReport mount_report;
   std::atomic<bool> is_foreign = false;
   std::atomic<LedgerId> ledger_id = 0;
   std::atomic<uint64_t> synced_sequence = UINT64_MAX;
 
  private:
-  void check_not_foreign() const {
-    if (is_foreign) throw HttpError(503, "its disk holds another ledger than the manager's");
+  /// Returns why the files are not this node's, or an empty string.
+  std::string find_refusal() const {
+    if (is_foreign) return "its disk holds another ledger than the manager's";
+    const std::lock_guard lock(refusal_mutex_);
+    return disk_refusal_;
+  }
+
+  void check_not_refused() const {
+    if (const std::string refusal = find_refusal(); !refusal.empty()) throw HttpError(503, refusal);
   }
 
   /// Returns 0 if the disk has no ledger identity, or if it cannot be read.
@@ -197,39 +190,16 @@ class DataServer::Implementation {
     return std::filesystem::exists(label_path_, unreadable);
   }
 
-  std::optional<std::string> read_label() const {
-    try {
-      return read_file_if_exists(label_path_);
-    } catch (const std::system_error&) {
-      return std::nullopt;
-    }
-  }
+  bool is_erased() const { return had_label_ && !has_label(); }
 
-  /// A disk that was full at the node's first start has never had a label.
-  bool is_mounted() {
-    if (!has_label()) return !has_seen_label_;
-    has_seen_label_ = true;
-    const std::optional<std::string> label = read_label();
-    return !label || !label_ || label == label_;
-  }
-
-  /// An answer that a file is absent can justify a deletion, so no mount point may give it.
-  void check_mounted() {
-    if (const auto missing_mount = get_missing_mount()) throw HttpError(503, *missing_mount);
-    if (is_mounted()) return;
-    throw HttpError(503,
-                    "the identity file of its directory is absent or has changed; check that its "
-                    "disk is mounted");
+  /// An answer that a file is absent can justify a deletion, so no erased directory may give it.
+  void check_not_erased() const {
+    if (is_erased()) throw HttpError(503, "its directory has lost its file `identity`");
   }
 
   void copy_trigger_files() {
-    if (get_missing_mount()) return;
-    const uint64_t directory_id = copier_->get_directory_id();  // Before the check of the label.
-    if (!is_foreign && is_mounted()) {
-      copier_->update_copies(directory_id);
-      if (!is_foreign && is_mounted()) return;
-    }
-    copier_->restart_scrub();  // Some copies may be in the mount point.
+    if (!find_refusal().empty() || is_erased()) return copier_->restart_scrub();
+    copier_->update_copies(copier_->get_directory_id());
   }
 
   /// An outcome that a client has been told must be on a disk, so that `restore-log` finds it.
@@ -246,7 +216,7 @@ class DataServer::Implementation {
                         std::function<std::optional<Bytes>(const Request&)> handler) {
     server_.Get(pattern,
                 [this, handler = std::move(handler)](const Request& request, Response& response) {
-                  check_not_foreign();
+                  check_not_refused();
                   set_binary_body(response, handler(request));
                 });
   }
@@ -263,13 +233,12 @@ class DataServer::Implementation {
     });
   }
 
-  /// The files that a trigger writes into its mount point are served, so that they get copies.
   void add_trigger_file_routes(Role role) {
     add_binary_route(R"(/v1/files/runs/(\d+)/triggers)", [this, role](const Request& request) {
       check_ledger_id(request, role);
       const uint32_t block_count =
           files_->count_trigger_records(get_run(request), get_origin(request));
-      if (block_count == 0 || role == Role::kStorage) check_mounted();
+      if (block_count == 0 || role == Role::kStorage) check_not_erased();
       return encode(block_count);
     });
     add_binary_route(
@@ -277,7 +246,7 @@ class DataServer::Implementation {
           check_ledger_id(request, role);
           const auto block = parse_parameter<uint32_t>(request.matches[2], "block");
           std::optional<Bytes> contents = files_->read_trigger_record(get_run(request), block, {});
-          if (!contents) check_mounted();
+          if (!contents) check_not_erased();
           return contents;
         });
   }
@@ -292,10 +261,12 @@ class DataServer::Implementation {
   }
 
   void add_file_routes() {
-    add_binary_route("/v1/mounts", [this](auto&) { return encode(mount_report); });
+    add_binary_route("/v1/disk", [this](auto&) {
+      return encode(read_disk_label(label_path_.parent_path()).value_or(DiskLabel{}).disk_id);
+    });
     add_binary_route("/v1/files/ledger", [this](auto&) {
       const uint64_t file_count = files_->count_ledger_files();
-      if (file_count == 0 || get_missing_mount()) check_mounted();
+      if (file_count == 0) check_not_erased();
       return encode(file_count);
     });
     add_binary_route(R"(/v1/files/ledger/(\d+))", [this](const Request& request) {
@@ -314,12 +285,12 @@ class DataServer::Implementation {
       const RunNumber run = get_run(request);
       const EventInterval first_events{get_parameter(request, "first_event"),
                                        get_parameter(request, "end_event")};
-      if (awaits_mount_check_)
-        throw HttpError(503, "no manager has confirmed yet that its disk is mounted");
-      check_mounted();
+      if (awaits_disk_result_)
+        throw HttpError(503, "no manager has confirmed yet that it runs on its disk");
+      check_not_erased();
       Bytes copies =
           run_at_low_priority([&] { return encode(files_->search_batches(run, first_events)); });
-      check_mounted();
+      check_not_erased();
       return copies;
     });
     add_binary_route(R"(/v1/files/ledger/(\d+)/summary)", [this](const Request& request) {
@@ -475,7 +446,7 @@ class DataServer::Implementation {
                         std::function<json(const Request&, const Ledger&)> query) {
     server_.Get(
         pattern, [this, query = std::move(query)](const Request& request, Response& response) {
-          check_not_foreign();
+          check_not_refused();
           const uint64_t min_sequence = get_parameter(request, "min_sequence");
           const Ledger ledger(std::vector{files_});
           const uint64_t sequence = ledger.get_summary().position.sequence;
@@ -491,11 +462,10 @@ class DataServer::Implementation {
   }
 
   std::filesystem::path label_path_;
-  std::atomic<bool> has_seen_label_ = false;
-  std::optional<std::string> label_;  ///< As at the start.
-  std::atomic<bool> awaits_mount_check_;
-  mutable std::mutex mount_mutex_;
-  std::optional<std::string> missing_mount_;  ///< Guarded by `mount_mutex_`.
+  bool had_label_;
+  std::atomic<bool> awaits_disk_result_;
+  mutable std::mutex refusal_mutex_;
+  std::string disk_refusal_;  ///< Guarded by `refusal_mutex_`.
   NodeFilesPointer files_;
   LocalScanner scanner_;
   std::timed_mutex index_mutex_;
@@ -509,8 +479,8 @@ class DataServer::Implementation {
 };
 
 DataServer::DataServer(const Config& config, NodeId node, SampleBuffer* samples,
-                       bool awaits_mount_check)
-    : implementation_(std::make_unique<Implementation>(config, node, samples, awaits_mount_check)) {
+                       bool awaits_disk_result)
+    : implementation_(std::make_unique<Implementation>(config, node, samples, awaits_disk_result)) {
 }
 
 DataServer::~DataServer() = default;
@@ -521,14 +491,8 @@ TriggerCopyProgress DataServer::get_copy_progress() const {
 
 void DataServer::set_members(const Config& config) { implementation_->set_members(config); }
 
-bool DataServer::has_missing_mount() const {
-  return implementation_->get_missing_mount().has_value();
-}
-
-const MountReport& DataServer::get_mount_report() const { return implementation_->mount_report; }
-
-void DataServer::finish_mount_check(const std::optional<std::string>& missing_mount) {
-  implementation_->finish_mount_check(missing_mount);
+void DataServer::set_disk_refusal(const std::string& refusal) {
+  implementation_->set_disk_refusal(refusal);
 }
 
 void DataServer::set_ledger_id(uint64_t ledger_id) { implementation_->ledger_id = ledger_id; }

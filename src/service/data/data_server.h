@@ -4,7 +4,6 @@
 
 #include "config/config.h"
 #include "service/data/sample_buffer.h"
-#include "wire/mount_messages.h"
 #include "wire/storage_messages.h"
 
 namespace talvik {
@@ -15,10 +14,10 @@ namespace talvik {
 class DataServer {
  public:
   /// Throws InputError if the port cannot be bound. It also serves `samples`, if not null, which
-  /// must outlive it. With `awaits_mount_check`, it searches for no batch before
-  /// finish_mount_check.
+  /// must outlive it. With `awaits_disk_result`, it searches for no batch before
+  /// set_disk_refusal.
   DataServer(const Config& config, NodeId node, SampleBuffer* samples = nullptr,
-             bool awaits_mount_check = false);
+             bool awaits_disk_result = false);
   /// Cancels the requests in progress and joins the threads.
   ~DataServer();
   DataServer(const DataServer&) = delete;
@@ -31,13 +30,8 @@ class DataServer {
   TriggerCopyProgress get_copy_progress() const;
   /// Likewise.
   void set_members(const Config& config);
-  /// True if the node's directory was an empty mount point at the start, according to
-  /// find_missing_mount or finish_mount_check. Thread-safe.
-  bool has_missing_mount() const;
-  /// As at the start.
-  const MountReport& get_mount_report() const;
-  /// `missing_mount` is the explanation for the operator if the ledger has a mount that is absent.
-  void finish_mount_check(const std::optional<std::string>& missing_mount);
+  /// Takes a DiskResult::refusal. Unless that is empty, requests for files get 503. Thread-safe.
+  void set_disk_refusal(const std::string& refusal);
   /// Sets the ledger whose trigger files a request expects unless it names one. Thread-safe.
   void set_ledger_id(uint64_t ledger_id);
 

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <thread>
 
+#include "config/disk_label.h"
+
 namespace talvik {
 namespace {
 
@@ -89,12 +91,17 @@ void DiskImages::capture_image(NodeId node, ProcessTable& processes) {
 void DiskImages::replace_disk(NodeId node, DiskState disk) {
   if (disk == DiskState::kIntact) return;
   const fs::path& directory = config_.nodes.at(node).data_directory;
+  const auto read_disk_id = [&] {
+    return read_disk_label(directory).value_or(DiskLabel{}).disk_id;
+  };
+  const uint64_t discarded_id = read_disk_id();
   if (fs::exists(directory)) {
     // Deleting gigabytes now would delay the restart and load the other nodes' disk.
     fs::create_directories(scratch_directory_);
     fs::rename(directory, scratch_directory_ / fmt::format("discarded-{}", discarded_count_++));
   }
   if (disk == DiskState::kOld) copy_tree(get_image_path(node), directory);
+  if (has_disk(node)) format_disk(config_, node, /*renews=*/read_disk_id() != discarded_id);
 }
 
 fs::path DiskImages::get_image_path(NodeId node) const {

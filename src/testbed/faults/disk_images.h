@@ -17,7 +17,8 @@ class DiskImages {
   /// Stops the processes of `node` with SIGSTOP and copies its directory, so that the copy is one
   /// that a crash could have left. The caller resumes the node.
   void capture_image(NodeId node, ProcessTable& processes);
-  /// `node` must have no processes. Without a captured image, an old disk is empty.
+  /// `node` must have no processes. Without a captured image, an old disk is empty. Like an
+  /// operator, it formats a disk that is not the one which it discards.
   void replace_disk(NodeId node, DiskState disk);
 
  private:

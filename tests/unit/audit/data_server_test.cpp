@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/expected_mount.h"
 #include "base/paths.h"
 #include "fixture.h"
 #include "http/client.h"
@@ -136,32 +135,15 @@ TEST_F(DataServerTest, refuse_to_answer_until_archive_has_caught_up) {
   EXPECT_EQ(late["accepted"], list_kept_events().size());
 }
 
-TEST_F(DataServerTest, deny_no_file_after_a_start_on_an_empty_mount_point) {
-  const std::filesystem::path mount_point = cluster_.nodes[kStorage].data_directory;
+TEST_F(DataServerTest, deny_no_batch_unless_the_disk_is_accepted) {
   servers_.erase(kStorage);
-  std::filesystem::remove_all(mount_point);
-  std::filesystem::create_directory_symlink("/proc", mount_point);  // Any other mount.
-  record_expected_mount(mount_point);
-  std::filesystem::remove(mount_point);
-  std::filesystem::create_directory(mount_point);
-  const auto search_batches = [&] {
-    servers_.erase(kStorage);
-    servers_.try_emplace(kStorage, cluster_, kStorage);
-    return send_http_request(cluster_, kStorage,
-                             "/v1/files/runs/1/batches?first_event=0&end_event=9", 60s)
-        ->status;
-  };
-  EXPECT_EQ(search_batches(), 503);
-  std::filesystem::remove_all(mount_point.parent_path() / "mounts");
-  EXPECT_EQ(search_batches(), 200);
-}
-
-TEST_F(DataServerTest, deny_no_batch_before_the_mount_check) {
-  servers_.erase(kStorage);
-  servers_.try_emplace(kStorage, cluster_, kStorage, nullptr, /*awaits_mount_check=*/true);
+  servers_.try_emplace(kStorage, cluster_, kStorage, nullptr, /*awaits_disk_result=*/true);
   const std::string path = "/v1/files/runs/1/batches?first_event=0&end_event=9";
   EXPECT_EQ(send_http_request(cluster_, kStorage, path, 60s)->status, 503);
-  servers_.at(kStorage).finish_mount_check(std::nullopt);
+  servers_.at(kStorage).set_disk_refusal("replaced");
+  EXPECT_EQ(send_http_request(cluster_, kStorage, path, 60s)->status, 503);
+  EXPECT_EQ(send_http_request(cluster_, kStorage, "/v1/files/ledger", 60s)->status, 503);
+  servers_.at(kStorage).set_disk_refusal("");
   EXPECT_EQ(send_http_request(cluster_, kStorage, path, 60s)->status, 200);
 }
 
@@ -196,22 +178,19 @@ TEST_F(DataServerTest, limit_the_path_counts_of_one_summary) {
   EXPECT_EQ(get_json(path + "&max_paths=0")["next_paths_block"], 0);
 }
 
-TEST_F(DataServerTest, deny_no_file_while_the_disk_is_unmounted) {
+TEST_F(DataServerTest, deny_no_file_of_an_erased_directory) {
   for (const NodeId node : {kStorage, kTriggerId}) {
-    const std::filesystem::path mount_point = cluster_.nodes[node].data_directory;
+    const std::filesystem::path directory = cluster_.nodes[node].data_directory;
     servers_.erase(node);
-    replace_file(mount_point / "identity", "label");
+    replace_file(directory / "identity", "label");
     servers_.try_emplace(node, cluster_, node);
     std::vector<std::string> paths = {"/v1/files/runs/1/triggers", "/v1/files/runs/1/triggers/9"};
     if (node == kStorage) paths.emplace_back("/v1/files/runs/1/batches?first_event=0&end_event=9");
-    std::filesystem::rename(mount_point, root_ / "disk");
+    std::filesystem::rename(directory, root_ / "disk");
     for (const std::string& path : paths)
       EXPECT_EQ(send_http_request(cluster_, node, path, 60s)->status, 503) << path;
-    std::filesystem::create_directories(mount_point);
-    replace_file(mount_point / "identity", "label of another cluster");
-    for (const std::string& path : paths)
-      EXPECT_EQ(send_http_request(cluster_, node, path, 60s)->status, 503) << path;
-    replace_file(mount_point / "identity", "label");
+    std::filesystem::create_directories(directory);
+    replace_file(directory / "identity", "label");
     for (const std::string& path : paths)
       EXPECT_LT(send_http_request(cluster_, node, path, 60s)->status, 300) << path;
     std::filesystem::remove_all(root_ / "disk");

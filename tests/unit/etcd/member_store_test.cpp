@@ -37,8 +37,14 @@ class MemberStoreTest : public testing::Test {
     return !exists(path) && exists(path.parent_path() / ("replaced-" + path.filename().string()));
   }
 
-  fs::path root_ =
-      fs::temp_directory_path() / ("talvik-etcd-" + std::to_string(draw_system_random()));
+  static fs::path create_root() {
+    fs::path root =
+        fs::temp_directory_path() / ("talvik-etcd-" + std::to_string(draw_system_random()));
+    fs::create_directory(root);
+    return root;
+  }
+
+  fs::path root_ = create_root();
   MemberStore store_{root_};
 };
 
@@ -49,6 +55,22 @@ TEST_F(MemberStoreTest, rank_unwritten_generation_as_its_seed) {
   EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(50).position);
   add_directory(8, create_head(21), {4, 1, 20});
   EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(21).position);
+}
+
+TEST_F(MemberStoreTest, prefer_written_restored_log_to_any_earlier_generation) {
+  store_.replace_log({{kHeadKey, add_checksum(kHeadKey, encode(create_head(30)))},
+                      {"checkpoint", add_checksum("checkpoint", {})}});
+  KeyValueMap keys = store_.read_log().create_seed_keys("a");
+  const auto store_generation = [&] {
+    replace_file(store_.create_member_directory(5) / "restored-keys",
+                 to_text(encode_restored_keys(keys)));
+  };
+  add_directory(9000, create_head(50));  // Its clock was ahead.
+  store_generation();
+  EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(50).position);
+  keys[kHeadKey] = add_checksum(kHeadKey, encode(create_head(31)));
+  store_generation();
+  EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(31).position);
 }
 
 TEST_F(MemberStoreTest, remove_only_superseded_logs) {

@@ -12,7 +12,7 @@ ClusterView create_stopped_view(const std::vector<LogPosition>& positions) {
   for (const LogPosition& position : positions) {
     view.push_back(SupervisorStatus{.nonce = kPlan.nonces.at(view.size()),
                                     .position = position,
-                                    .records = {{position.generation, position}}});
+                                    .highest_generation = position.generation});
   }
   return view;
 }
@@ -54,14 +54,34 @@ TEST(RecoveryPolicy, start_no_log_that_most_members_contradict) {
 
 TEST(RecoveryPolicy, number_a_generation_above_every_known_one) {
   ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
-  view[2] = SupervisorStatus{.nonce = 15, .records = {{.generation = 40}}, .timeout_level = 2};
+  view[2] = SupervisorStatus{.nonce = 15, .highest_generation = 40, .timeout_level = 2};
   const GenerationPlan expected{.generation = 41,
                                 .nonces = kPlan.nonces,
                                 .timeout_level = 2,
-                                .seed_position = {5, 2, 9},
-                                .mounts = MemberMounts(3, std::vector<std::string>{})};
+                                .disks = DiskTable(3, {.generation = 41})};
   EXPECT_EQ(std::get<Form>(decide_start(view, 0, 1)).plan, expected);
   EXPECT_EQ(std::get<Form>(decide_start(view, 0, 100)).plan.generation, 100);
+}
+
+TEST(RecoveryPolicy, adopt_no_directory_with_the_log_of_an_earlier_generation) {
+  ClusterView view = create_stopped_view({{5, 2, 9}, {5, 2, 7}, {4, 2, 3}});
+  for (size_t member = 0; member < view.size(); ++member)
+    view[member].value().disk = {.id = member + 1, .is_adopted = true};
+  EXPECT_EQ(list_forming_members(view), Members{});
+  view[2].value().position = {5, 2, 1};
+  EXPECT_EQ(list_forming_members(view), Members{0});
+  view[0].value().disks = DiskTable(3, {.generation = 6, .disk_id = 1});  // Others were adopted.
+  EXPECT_EQ(list_forming_members(view), Members{});
+}
+
+TEST(RecoveryPolicy, take_no_replaced_disk_for_a_new_one) {
+  ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
+  view[0].value().disks = {{}, {.generation = 5, .replaced_ids = {3}, .disk_id = 5}};
+  view[1].value().disk = {.id = 3, .is_new = true};
+  EXPECT_EQ(list_forming_members(view), Members{});
+  view[1].value().disk.id = 7;
+  EXPECT_EQ(std::get<Form>(decide_start(view, 0, 1)).plan.disks[1].replaced_ids,
+            (std::vector<uint64_t>{3, 5}));
 }
 
 TEST(RecoveryPolicy, found_nothing_until_every_member_has_reported_its_position) {

@@ -84,6 +84,7 @@ Duration measure_unreported_time(const LedgerState& ledger, RunClock& clock, Dur
 }  // namespace
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
+  status.absent_disks = disks_.list_refusals();
   const TriggerInterval totals = sum_run_intervals(ledger_, trigger_.status);
   status.triggered = std::max({clock_.get_fired_end(), ledger_.get_decided_end(),
                                ledger_.reservation.issued_end}) -

@@ -13,29 +13,15 @@ namespace {
 constexpr Duration kStallTimeout = 3s;
 /// A longer time between two samples may be a pause of this process, and not of its disk.
 constexpr Duration kMaxSampleInterval = 250ms;
-constexpr uint64_t kMaxLabelSize = 4096;
+constexpr size_t kProbeSize = 512;
 
 using OperationCount = std::atomic<uint64_t>;
 
-[[noreturn]] void throw_unmounted_error() {
+void check_label(bool is_erased) {
+  if (!is_erased) return;
   throw std::system_error(std::make_error_code(std::errc::no_such_device),
-                          "the data directory has lost its file `identity`, or another disk was "
-                          "mounted on it; mount the previous disk again, or restart the node");
+                          "the data directory has lost its file `identity`; restart the node");
 }
-
-/// What the latest probe has found at the path of the data directory.
-struct MountState {
-  std::atomic<bool> is_unmounted = false;
-  std::atomic<bool> has_other_disk = false;
-  std::atomic<uint64_t> directory_id = 0;  ///< Of the node's own disk. 0 if it is not known.
-
-  /// Also throws if the directory has changed since that probe.
-  void check_mounted(FileSystem& disk) const {
-    const uint64_t expected_id = directory_id;
-    if (is_unmounted || (expected_id != 0 && disk.get_directory_id() != expected_id))
-      throw_unmounted_error();
-  }
-};
 
 class CountingFile final : public File {
  public:
@@ -68,8 +54,8 @@ class CountingFile final : public File {
 class CountingFileSystem final : public FileSystem {
  public:
   CountingFileSystem(FileSystem& disk, OperationCount& count, std::atomic<bool>& has_quarantined,
-                     const MountState& mount)
-      : disk_(disk), count_(count), has_quarantined_(has_quarantined), mount_(mount) {}
+                     const std::atomic<bool>& is_erased)
+      : disk_(disk), count_(count), has_quarantined_(has_quarantined), is_erased_(is_erased) {}
 
   std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) override {
     return std::make_unique<CountingFile>(start_operation().open_file(path, mode), count_);
@@ -87,54 +73,29 @@ class CountingFileSystem final : public FileSystem {
   void remove_file(const std::string& path) override { start_operation().remove_file(path); }
   void sync_directory(const std::string& path) override { start_operation().sync_directory(path); }
   DiskSpace get_space() override { return start_operation().get_space(); }
-  uint64_t get_directory_id() override { return start_operation().get_directory_id(); }
 
  private:
   FileSystem& start_operation() {
     ++count_;
-    mount_.check_mounted(disk_);
+    check_label(is_erased_);
     return disk_;
   }
 
   FileSystem& disk_;
   OperationCount& count_;
   std::atomic<bool>& has_quarantined_;
-  const MountState& mount_;
+  const std::atomic<bool>& is_erased_;
 };
 
-using ProbeBlock = std::array<uint64_t, 64>;  // Each element is the writer's incarnation.
-
-/// Returns the incarnation that wrote the probe file, or 0 if that is absent or damaged. A block
-/// whose sync has failed may read as zeros.
-uint64_t read_probe_writer(FileSystem& disk) {
-  ProbeBlock block{};
-  try_logged_operation([&] {
-    if (const std::unique_ptr<File> file = open_existing_file(disk, kProbePath))
-      file->read(0, {reinterpret_cast<uint8_t*>(block.data()), sizeof block});
-  });
-  return std::ranges::count(block, block[0]) == std::ssize(block) ? block[0] : 0;
-}
-
-/// Returns `std::nullopt` if the label is unreadable.
-std::optional<Bytes> read_label(FileSystem& disk) {
-  std::optional<Bytes> label;
-  try_logged_operation([&] {
-    label = read_range(*disk.open_file(kLabelPath, OpenMode::kReadOnly), 0, kMaxLabelSize);
-  });
-  return label;
-}
-
 /// Overwrites one block in place, which needs neither free space nor a change of a directory.
-bool probe_disk(FileSystem& disk, uint64_t incarnation, bool replaces_file) {
+bool probe_disk(FileSystem& disk, bool replaces_file) {
   try {
     if (replaces_file) disk.remove_file(kProbePath);  // The fault may be in this file alone.
     const std::unique_ptr<File> file = disk.open_file(kProbePath);
-    ProbeBlock written{};
-    written.fill(incarnation);
-    file->write(0, view_object(written));
+    Bytes block(kProbeSize, 1);
+    file->write(0, block);
     file->sync();
     file->drop_cache();
-    Bytes block(sizeof written);
     return file->read(0, block) == block.size();
   } catch (const std::system_error& error) {
     if (!is_disk_full(error)) throw;
@@ -152,50 +113,23 @@ struct DiskMonitor::Progress {
   Duration operation_age{};  ///< Of the running operation. 0 until a second sample has seen it.
 };
 
-/// Only the probe's thread uses more than `state`.
-struct DiskMonitor::Mount {
-  MountState state;
-  uint64_t incarnation = 0;
-  bool has_seen_label = false;
-  bool has_replaced_probe = false;
-  std::optional<Bytes> own_label;
-
-  /// Requires a label. The probe file decides if it is intact, and otherwise the label.
-  bool is_own_disk(FileSystem& disk, uint64_t directory_id) {
-    const uint64_t writer = read_probe_writer(disk);
-    if (has_replaced_probe && writer != 0 && writer != incarnation) return false;
-    if (writer == incarnation && own_label) return true;
-    const std::optional<Bytes> label = read_label(disk);
-    const bool is_same_directory = state.directory_id == 0 || state.directory_id == directory_id;
-    if (!own_label && (is_same_directory || writer == incarnation)) own_label = label;
-    return label ? label == own_label : is_same_directory;
-  }
-
-  /// Updates `state`, and throws unless the directory is on the node's own disk.
-  void identify_disk(FileSystem& disk) {
-    const uint64_t directory_id = disk.get_directory_id();
-    const bool is_labeled =
-        std::ranges::binary_search(disk.list_directory(""), std::string(kLabelPath));
-    has_seen_label |= is_labeled;
-    state.has_other_disk = is_labeled && !is_own_disk(disk, directory_id);
-    state.is_unmounted = state.has_other_disk || (has_seen_label && !is_labeled);
-    if (state.is_unmounted) throw_unmounted_error();
-    state.directory_id = directory_id;
-  }
+struct DiskMonitor::Label {
+  bool was_seen = false;  ///< Only the probe's thread uses it.
+  std::atomic<bool> is_erased = false;
 };
 
 class DiskMonitor::Queue final : public DiskQueue {
  public:
   Queue(std::unique_ptr<DiskQueue> queue, std::shared_ptr<Progress> progress,
-        std::shared_ptr<const Mount> mount)
-      : progress_(std::move(progress)), mount_(std::move(mount)), queue_(std::move(queue)) {}
+        std::shared_ptr<const Label> label)
+      : progress_(std::move(progress)), label_(std::move(label)), queue_(std::move(queue)) {}
 
   void submit(Job job, Completion completion) override {
     ++progress_->job_count;
     queue_->submit(
-        [job = std::move(job), &progress = *progress_, &mount = *mount_](FileSystem& disk) {
+        [job = std::move(job), &progress = *progress_, &label = *label_](FileSystem& disk) {
           CountingFileSystem counting_disk(disk, progress.operation_count, progress.has_quarantined,
-                                           mount.state);
+                                           label.is_erased);
           job(counting_disk);
         },
         [this, completion = std::move(completion)](std::error_code error, Time now) {
@@ -207,26 +141,23 @@ class DiskMonitor::Queue final : public DiskQueue {
 
  private:
   std::shared_ptr<Progress> progress_;
-  std::shared_ptr<const Mount> mount_;
+  std::shared_ptr<const Label> label_;
   std::unique_ptr<DiskQueue> queue_;  // Last, so that its running job ends first.
 };
 
-DiskMonitor::DiskMonitor(const QueueFactory& create_queue, uint64_t incarnation)
-    : mount_(std::make_shared<Mount>()),
-      // The probe must reach the directory to see that the disk is mounted again.
+DiskMonitor::DiskMonitor(const QueueFactory& create_queue)
+    : label_(std::make_shared<Label>()),
+      // The probe must reach the directory to see that the label is back.
       probe_queue_(std::make_unique<Queue>(create_queue(),
                                            progress_.emplace_back(std::make_shared<Progress>()),
-                                           std::make_shared<Mount>())) {
-  mount_->incarnation = incarnation;
-}
+                                           std::make_shared<Label>())) {}
 
 std::unique_ptr<DiskQueue> DiskMonitor::monitor_queue(std::unique_ptr<DiskQueue> queue) {
   return std::make_unique<Queue>(std::move(queue),
-                                 progress_.emplace_back(std::make_shared<Progress>()), mount_);
+                                 progress_.emplace_back(std::make_shared<Progress>()), label_);
 }
 
-bool DiskMonitor::is_unmounted() const { return mount_->state.is_unmounted; }
-bool DiskMonitor::has_other_disk() const { return mount_->state.has_other_disk; }
+bool DiskMonitor::is_erased() const { return label_->is_erased; }
 
 DiskHealth DiskMonitor::sample_health(Time now) {
   const Duration interval = std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
@@ -261,12 +192,12 @@ Time DiskMonitor::advance(Time now) {
   job_running_ = true;
   submit_job(
       *probe_queue_,
-      [replaces_file = is_failing_, mount = mount_](FileSystem& disk) {
-        mount->identify_disk(disk);
-        const bool is_working = probe_disk(disk, mount->incarnation, replaces_file);
-        mount->has_replaced_probe = mount->has_replaced_probe ||
-                                    (is_working && read_probe_writer(disk) == mount->incarnation);
-        return is_working;
+      [replaces_file = is_failing_, label = label_](FileSystem& disk) {
+        const bool has_label =
+            std::ranges::binary_search(disk.list_directory(""), std::string(kLabelPath));
+        label->was_seen |= has_label;
+        check_label(label->is_erased = label->was_seen && !has_label);
+        return probe_disk(disk, replaces_file);
       },
       [this](std::optional<bool> is_working, Time time) {
         job_running_ = false;

@@ -11,7 +11,7 @@ class DiskMonitor {
  public:
   using QueueFactory = std::function<std::unique_ptr<DiskQueue>()>;
 
-  DiskMonitor(const QueueFactory& create_queue, uint64_t incarnation);
+  explicit DiskMonitor(const QueueFactory& create_queue);
 
   /// Returns `queue` under observation.
   std::unique_ptr<DiskQueue> monitor_queue(std::unique_ptr<DiskQueue> queue);
@@ -19,11 +19,9 @@ class DiskMonitor {
   bool has_probed() const { return has_probed_; }
   /// Call it several times a second, because it also measures the stalls.
   DiskHealth sample_health(Time now);
-  /// True while the directory lacks the label that it had, or shows another disk than at the start.
-  /// The queues then fail each access by path.
-  bool is_unmounted() const;
-  /// True in the second case. Nothing may then be served from the directory.
-  bool has_other_disk() const;
+  /// True while the directory lacks the label that it had. The queues then fail each access by
+  /// path.
+  bool is_erased() const;
   /// Returns true if files may have vanished since the last call: the disk has returned from a
   /// failure, or a job has moved a damaged file away. The job's result cannot tell, because the job
   /// may fail afterwards.
@@ -32,11 +30,11 @@ class DiskMonitor {
 
  private:
   class Queue;
-  struct Mount;
+  struct Label;
   struct Progress;
 
   std::vector<std::shared_ptr<Progress>> progress_;  // One for each queue.
-  std::shared_ptr<Mount> mount_;
+  std::shared_ptr<Label> label_;
   std::unique_ptr<DiskQueue> probe_queue_;
   bool job_running_ = false;
   bool has_probed_ = false;

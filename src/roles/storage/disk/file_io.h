@@ -10,7 +10,7 @@ namespace talvik::storage {
 
 inline constexpr std::string_view kQuarantineSuffix = ".damaged-";
 inline constexpr const char* kProbePath = "probe";
-/// The label that the process wrote or checked at its start. An empty mount point lacks it.
+/// The label that the process has checked at its start.
 inline constexpr const char* kLabelPath = "identity";
 
 bool is_disk_full(const std::system_error& error);

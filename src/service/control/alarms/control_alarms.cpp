@@ -36,7 +36,8 @@ void check_outcome_log(AlarmList& alarms) {
   }
   alarms.add_group(Severity::kWarning, "etcd_member_absent", Role::kEtcd,
                    status.etcd.absent_members, "not voting: the outcome log has fewer copies",
-                   "Restart it or restore its network. Stop no other member until this clears.");
+                   status.etcd.cold_start_refusal.value_or("Restart it or restore its network") +
+                       ". Stop no other member until this clears.");
 }
 
 void check_progress(AlarmList& alarms) {
@@ -90,16 +91,28 @@ void check_refusals(AlarmList& alarms) {
   for (const RefusedPeer& peer : peers) alarms.findings.back().subjects.emplace_back(peer.node);
 }
 
+void check_absent_disks(AlarmList& alarms) {
+  Finding alarm{Severity::kCritical, "disk_absent"};
+  for (const auto& [node, reason] : alarms.status.absent_disks) {
+    alarm.node = alarm.node.value_or(node);
+    alarm.message += fmt::format("{}{}", alarm.message.empty() ? "Waiting for its disk: " : ", ",
+                                 format_node_id(node));
+    alarm.advice +=
+        fmt::format("{}{}: {}.", alarm.advice.empty() ? "" : " ", format_node_id(node), reason);
+    alarm.subjects.emplace_back(node);
+  }
+  if (alarm.node) alarms.findings.push_back(std::move(alarm));
+}
+
 void check_foreign_nodes(AlarmList& alarms) {
   std::map<Role, IndexList> nodes;
   for (const NodeId node : alarms.status.foreign_nodes) nodes[node.role].push_back(node.index);
   for (const auto& [role, indices] : nodes) {
-    alarms.add_group(
-        Severity::kCritical, "foreign_ledger", role, indices,
-        "holding the ledger of another cluster: it is ignored",
-        role == Role::kStorage || role == Role::kTrigger
-            ? "Its files are unchanged. Restart it on its own disk, or on an empty one."
-            : "Restart it.");
+    alarms.add_group(Severity::kCritical, "foreign_ledger", role, indices,
+                     "holding the ledger of another cluster: it is ignored",
+                     role == Role::kStorage || role == Role::kTrigger
+                         ? "Its files are unchanged. Mount its own disk, or format a new one."
+                         : "Restart it.");
   }
 }
 
@@ -131,6 +144,7 @@ std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
 
 void check_control_nodes(AlarmList& alarms) {
   check_foreign_nodes(alarms);
+  check_absent_disks(alarms);
   check_refusals(alarms);
   check_outcome_log(alarms);
   check_progress(alarms);

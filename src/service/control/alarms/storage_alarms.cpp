@@ -51,7 +51,7 @@ void check_disks(AlarmList& alarms) {
   });
   alarms.add_group(
       Severity::kCritical, "disk_unwritable", Role::kStorage, indices,
-      has_fault ? "cannot write: its disk fails, hangs or is not mounted"
+      has_fault ? "cannot write: its disk fails, hangs or is erased"
                 : "cannot write: its disk is full or failing",
       has_fault ? "After storage.timeout, its events are copied to other nodes. Keep the node "
                   "running, and keep its disk until `storage_down` says that an empty one is fine."
@@ -130,7 +130,7 @@ void check_ledger_loss(AlarmList& alarms) {
         find_nodes_if(nodes, is_reporting<StorageStatus>),
         "lacking the ledger so far, which no node has: no run can be read",
         "Mount or restore a storage node's disk, and restart that node. If all are lost, stop the "
-        "cluster and give every node an empty data directory.");
+        "cluster and format an empty data directory for every node.");
   }
   uint64_t file_count = 0;
   const IndexList indices = find_nodes_if(nodes, [&](const auto& storage) {

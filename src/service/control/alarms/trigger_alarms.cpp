@@ -31,8 +31,7 @@ void check_trigger(AlarmList& alarms) {
   if (!trigger.disk_error.empty()) {
     add_alarm(Severity::kCritical, "trigger_disk_unwritable",
               "cannot write its record: " + trigger.disk_error,
-              "Free space on its disk, or replace the disk. If its log names a missing mount, "
-              "mount the disk and restart the node.");
+              "Free space on its disk, or replace the disk.");
   } else if (const std::optional<uint64_t> free_bytes = trigger.free_disk_bytes;
              free_bytes && (*free_bytes < kMinFreeBytes ||
                             is_full_soon(*free_bytes, alarms.activity.get_fill_rate(kTriggerId)))) {

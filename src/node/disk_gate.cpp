@@ -1,0 +1,58 @@
+#include "node/disk_gate.h"
+
+#include <utility>
+
+#include "wire/manager_messages.h"
+
+namespace talvik {
+
+DiskGate::DiskGate(Node* role, Transport& transport, DiskReport report,
+                   std::function<void(const std::string&)> on_result)
+    : role_(role),
+      transport_(transport),
+      report_(std::move(report)),
+      on_result_(std::move(on_result)) {}
+
+void DiskGate::handle_connect(NodeId peer, Time now) {
+  if (role_ != nullptr) role_->handle_connect(peer, now);
+}
+
+void DiskGate::handle_disconnect(NodeId peer, Time now) {
+  if (accepting_manager_ == peer) accepting_manager_.reset();
+  if (withheld_status_ && withheld_status_->first == peer) withheld_status_.reset();
+  if (role_ != nullptr) role_->handle_disconnect(peer, now);
+}
+
+void DiskGate::handle_membership(const Membership& members, Time now) {
+  if (role_ != nullptr) role_->handle_membership(members, now);
+}
+
+PayloadTarget DiskGate::get_payload_target(const Frame& frame, Time now) {
+  return role_ != nullptr ? role_->get_payload_target(frame, now)
+                          : PayloadTarget{PayloadTarget::kDiscard};
+}
+
+bool DiskGate::handle_message(const Frame& frame, Time now) {
+  if (frame.peer.role == Role::kManager && frame.type == DiskResult::kType) {
+    return dispatch_message<DiskResult>(
+        frame, [&](const DiskResult& result) { return handle_result(frame.peer, result, now); });
+  }
+  if (frame.peer.role == Role::kManager && frame.type == ManagerStatus::kType) {
+    if (frame.peer != accepting_manager_) transport_.send(frame.peer, report_);
+    if (!refusal_ || is_refused()) {
+      withheld_status_ = {frame.peer, Bytes(frame.body.begin(), frame.body.end())};
+      return true;
+    }
+  }
+  return role_ == nullptr || role_->handle_message(frame, now);
+}
+
+bool DiskGate::handle_result(NodeId manager, const DiskResult& result, Time now) {
+  if (std::exchange(refusal_, result.refusal) != result.refusal) on_result_(result.refusal);
+  accepting_manager_ = is_refused() ? std::nullopt : std::optional(manager);
+  if (is_refused() || !withheld_status_) return true;
+  const auto [peer, body] = *std::exchange(withheld_status_, std::nullopt);
+  return role_->handle_message({peer, ManagerStatus::kType, body}, now);
+}
+
+}  // namespace talvik

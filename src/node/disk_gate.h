@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "wire/disk_messages.h"
+#include "wire/node.h"
+
+namespace talvik {
+
+/// Wraps a trigger or storage node, and withholds each ManagerStatus until a manager has accepted
+/// the node's disk. Until then the role behaves as if it were cut off from the managers: it takes
+/// no part in a run, and a storage node still hands its batches to its peers.
+class DiskGate final : public Node {
+ public:
+  /// `role` is null if the directory is not formatted. It and `transport` must outlive the gate.
+  /// `on_result` gets each changed DiskResult::refusal.
+  DiskGate(Node* role, Transport& transport, DiskReport report,
+           std::function<void(const std::string&)> on_result);
+
+  bool is_refused() const { return role_ == nullptr || (refusal_ && !refusal_->empty()); }
+
+  void handle_connect(NodeId peer, Time now) override;
+  void handle_disconnect(NodeId peer, Time now) override;
+  void handle_membership(const Membership& members, Time now) override;
+  PayloadTarget get_payload_target(const Frame& frame, Time now) override;
+  bool handle_message(const Frame& frame, Time now) override;
+  Time advance(Time now) override { return role_ != nullptr ? role_->advance(now) : kNever; }
+
+ private:
+  bool handle_result(NodeId manager, const DiskResult& result, Time now);
+
+  Node* role_;
+  Transport& transport_;
+  DiskReport report_;
+  std::function<void(const std::string&)> on_result_;
+  std::optional<std::string> refusal_;  // Of the latest result.
+  /// Any other manager is asked too, because this one may have been replaced.
+  std::optional<NodeId> accepting_manager_;
+  std::optional<std::pair<NodeId, Bytes>> withheld_status_;
+};
+
+}  // namespace talvik
