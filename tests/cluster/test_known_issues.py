@@ -3,25 +3,10 @@
 import re
 import signal
 import subprocess
-import time
 
 import pytest
 
 from harness import create_fault, create_host_network, wait_until
-
-
-@pytest.mark.xfail(strict=False, reason="7.11: only its node can hold the trigger hardware")
-def test_hold_hardware_for_failed_readout_while_trigger_node_hangs(cluster, detector):
-    cluster.up({**detector.start(), "readout.buffer_time": "10s", "restart.policy": "never"})
-    cluster.control("start")
-    cluster.wait_for_events()
-    cluster.signal_node("trigger:0", signal.SIGSTOP)
-    cluster.signal_node("readout:0", signal.SIGKILL)
-    time.sleep(0.7)
-    trigger_count = detector.count_rows("trigger")
-    detector.wait_for_rows("veto", 1)
-    cluster.signal_node("trigger:0", signal.SIGCONT)
-    assert detector.count_rows("trigger") == trigger_count
 
 
 @pytest.mark.xfail(strict=False, reason="7.10: a missed last trigger looks like a late fragment")

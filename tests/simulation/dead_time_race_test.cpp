@@ -463,7 +463,8 @@ TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {
 }
 
 TEST_P(HardwareDeadTimeRace, KeepOrMarkPauseAmongLostRecords) {
-  start_hardware({"readout.buffer_size=2MB"}, {.record_capacity = 16});
+  start_hardware({"readout.buffer_size=2MB", "trigger.silence_timeout=5s"},
+                 {.record_capacity = 16});
   get_hardware().reports_paused_time = GetParam() == 1;
   get_hardware().drops_replies = true;
   simulator.run_for(500ms);

@@ -241,15 +241,41 @@ TEST_P(SourceFailureRace, ChargeHoldToReadoutAfterStallOfTrigger) {
 
 TEST_P(SourceFailureRace, LoseNothingToBriefStall) {
   start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
-  // A stall of the trigger process does not make the readouts silent.
-  const auto [node, duration] =
-      GetParam() % 2 == 0 ? std::pair(kReadout1, 500ms) : std::pair(kTriggerId, 1000ms);
+  const NodeId node = GetParam() % 2 == 0 ? kReadout1 : kTriggerId;
   cluster->get_process(node).pause();
-  simulator.run_for(duration);
+  simulator.run_for(500ms);
   cluster->get_process(node).resume();
   simulator.run_for(200ms);
   EXPECT_EQ(get_dead_time(), 0ns);
   EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+// A stall of the trigger process does not make the readouts silent.
+TEST_P(SourceFailureRace, ChargeOnlyTheRestOfLongStallToTrigger) {
+  start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(1s);
+  const Duration dead_time = get_dead_time();
+  cluster->get_process(kTriggerId).resume();
+  simulator.run_for(300ms);
+  EXPECT_LT(dead_time, 470ms);
+  EXPECT_LT(get_dead_time(), dead_time + 100ms);
+  EXPECT_GT(get_dead_time_share(kTriggerId), 0.99);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(SourceFailureRace, LimitTriggersForFailedReadoutWhileTriggerNodeIsOut) {
+  start_hardware({kLargeBuffers});
+  const bool is_killed = GetParam() % 2 == 0;
+  is_killed ? cluster->stop_node(kTriggerId, StopMode::kKill)
+            : cluster->get_process(kTriggerId).pause();
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  require_hold(3s, 0.6 * kRateHz);
+  is_killed ? cluster->start_node(kTriggerId) : cluster->get_process(kTriggerId).resume();
+  require_hold(1s);
+  cluster->start_node(kReadout1);
+  wait_for_events(200);
+  EXPECT_LT(finish_test().incomplete_count, 0.7 * kRateHz);
 }
 
 TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {

@@ -35,7 +35,6 @@ class DeviceDriver {
     bool is_start_time_measured = false;     ///< Then no earlier run clock is above `start_time`.
     bool is_storage_limited = false;         ///< Not the readouts' buffers have set `credit_limit`.
     bool is_source_hold = false;             ///< Any credit is only for a test trigger.
-    bool is_mask_limited = false;  ///< `credit_limit` is the end of an unresponsive readout's mask.
   };
 
   virtual ~DeviceDriver() = default;
@@ -64,8 +63,6 @@ class DeviceDriver {
   bool has_stopped_firing() const { return is_finished_ || is_draining_; }
   /// True if hardware is busy for lack of credit, although it may have some left.
   bool needs_credit() const { return needs_credit_; }
-  /// True if enabled hardware had no live time in its last reading, for whatever cause.
-  bool is_busy() const { return is_busy_; }
   /// The time at which the device last gave new counters.
   Time get_reading_time() const { return reading_time_; }
   const std::string& get_error() const { return error_; }
@@ -86,6 +83,9 @@ class DeviceDriver {
   /// Returns the device's result. Its new records then wait for `add_reading`.
   int read_counters(talvik_trigger_counters& counters, Time now);
   void update_credit(const Conditions& conditions);
+  uint64_t get_device_credit() const {
+    return device_limit_ - std::min(device_limit_, get_next_event());
+  }
   void add_reading(const talvik_trigger_counters& counters, std::optional<BusyCause> cause,
                    Time now, const PauseEvidence& pause_evidence = {});
   void finish_run();
@@ -98,7 +98,6 @@ class DeviceDriver {
   uint32_t mode_ = 0;  // RESUME, PAUSE, HOLD or STOP; 0 while it is unknown.
   bool was_paused_;    // At the end of the last reading.
   bool needs_credit_ = false;
-  bool is_busy_ = false;
   CounterCorrections corrections_;
   bool has_record_ended_;
   bool is_draining_ = false;  // Only fragments that have yet to arrive can add events.
@@ -108,6 +107,7 @@ class DeviceDriver {
   ReadingErrors reading_errors_;
   RecordQueue records_{reading_errors_, settings_.types};
   std::optional<EventNumber> final_count_;
+  EventNumber device_limit_ = 0;   // The part of the credit limit that the device gets.
   EventNumber highest_limit_ = 0;  // That this process has written.
   std::optional<uint64_t> credit_;
   uint64_t unmask_id_ = 0;  // See TriggerStatus.

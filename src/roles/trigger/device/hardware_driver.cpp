@@ -165,7 +165,7 @@ class HardwareDriver final : public DeviceDriver {
         kind == TALVIK_TRANSITION_RESYNC) {
       applied_resync_count_ = state.resync_count;
     }
-    device_.set_credit_limit(conditions.credit_limit.value_or(0), now);
+    device_.set_credit_limit(device_limit_, now);
   }
 
   // True once the hardware has given TALVIK_NO_RUN for long enough to rule out a corrupt result.
@@ -184,7 +184,6 @@ class HardwareDriver final : public DeviceDriver {
       // Hardware that is busy while the buffers are less than half full is so by itself.
       const bool has_capacity =
           !conditions.is_storage_limited && !conditions.is_source_hold &&
-          !conditions.is_mask_limited &&
           credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
           conditions.credit_limit > counters.next_event;
       BusyCause cause = conditions.busy_cause;
@@ -195,8 +194,8 @@ class HardwareDriver final : public DeviceDriver {
       if (!is_held &&
           (!hold_reason_.empty() || (has_capacity && !is_resuming && cause != kTriggerId)))
         cause = BusyCause::kHardware;
-      is_busy_ = mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
-      needs_credit_ = is_busy_ && !has_capacity;
+      needs_credit_ =
+          mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_ && !has_capacity;
       checker_.add_reading(
           {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
     }
@@ -278,9 +277,8 @@ class HardwareDriver final : public DeviceDriver {
     const int64_t live_time_ns = counters.time_ns - counters.dead_time_ns;
     const bool was_live = std::exchange(live_time_ns_, live_time_ns) != live_time_ns;
     if (was_live) live_reading_time_ = now;
-    if (was_live || conditions.is_storage_limited || conditions.is_mask_limited ||
-        mode_ != TALVIK_TRANSITION_RESUME || credit_.value_or(0) == 0 ||
-        conditions.status.decided_below < counters.next_event) {
+    if (was_live || conditions.is_storage_limited || mode_ != TALVIK_TRANSITION_RESUME ||
+        credit_.value_or(0) == 0 || conditions.status.decided_below < counters.next_event) {
       busy_start_time_.reset();
     } else if (!busy_start_time_) {
       busy_start_time_ = now;
@@ -298,8 +296,8 @@ class HardwareDriver final : public DeviceDriver {
     if (!busy_start_time_ || reading_time_ - *busy_start_time_ < kBusyTimeout) return {};
     return fmt::format(
         "the hardware stays busy although it has credit={} and all buffers are empty; if it needs "
-        "a larger margin, raise readout.buffer_size",
-        credit_.value_or(0));
+        "a larger margin, raise readout.buffer_size and trigger.silence_timeout",
+        get_device_credit());
   }
 
   // The hardware's clock starts when START arrives, so it omits the time that START was under way.
