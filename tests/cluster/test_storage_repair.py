@@ -2,8 +2,13 @@
 
 import shutil
 import signal
+from pathlib import Path
+
+import pytest
 
 from harness import Cluster, wait_until
+from namespaces import run_tool
+from test_deletion import post_command
 from test_diagnosis import find_alarm, wait_for_alarm
 from transfer_support import take_run
 
@@ -49,3 +54,33 @@ def test_restore_lost_events_from_the_relocated_copies_of_a_returning_node(
     cluster.down()
     cluster.audit()
     assert not list(cluster.data_directory.glob("storage-0/events/*/*.tve"))
+
+
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_prune_no_file_of_a_foreign_disk_under_a_running_node(
+        mounts, create_cluster, is_mounted: bool) -> None:
+    cluster, other = create_cluster(), create_cluster()
+    other.run()
+    foreign_disk = other.data_directory / "storage-0"
+    cluster.up()
+    take_run(cluster, 100)
+    directory = cluster.data_directory / "storage-0"
+
+    def read_files() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in foreign_disk.rglob("*") if path.is_file()}
+
+    expected = read_files()
+    if is_mounted:
+        run_tool("mount", "--bind", foreign_disk, directory, check=True)
+    else:
+        directory.rename(cluster.directory / "own-disk")
+        directory.symlink_to(foreign_disk)
+    try:
+        assert post_command(cluster, command="prune", run=1, force=True) == 200
+        wait_until(lambda: not list(cluster.data_directory.glob("storage-1/events/run-000001")))
+        # The node has handled the prune once it has deleted its own files, or has failed.
+        cluster.wait_for_status(lambda status: not status["storage_nodes"][0]["up"]
+                                or status["storage_nodes"][0]["stored_bytes"] == 0)
+        assert read_files() == expected
+    finally:
+        run_tool("umount", "--lazy", "--no-canonicalize", directory)
