@@ -100,3 +100,14 @@ use to any reader, so they may change too. A copy-on-write file system still nee
 |---|---|
 | A returning node deletes its relocated copy although both new holders have lost theirs | Confirmed: the events were lost for good. The node now probes both holders first, for staged copies too, and they fetch from it meanwhile. Any two peers would have been simpler, but three former holders could confirm each other. A probe reads an index and not the batch, so damage that no scrub has found yet still passes |
 | `good-blocks` on `records/` lists a block with lost events | Confirmed. The records are copied before the loss is committed. The command now answers from the run's stream files |
+| A prune deletes the files of a foreign disk under a running node | Not reproduced. With a bind mount and with a symbolic link, 35c09291 left the foreign files alone, as this build does. The node now works through one descriptor of its own directory, which also closes the moment between a mount and its detection. Test: `test_prune_no_file_of_a_foreign_disk_under_a_running_node` |
+
+## Reproduction scripts that expect a guess
+
+Every script that prunes to a new directory now needs `talvik format --destination` first. With a wrapper that does so, 65 of the 68
+scripts about transfer, storage and restoration passed. One needs a build of 92b5397, and these two expect what the rule forbids:
+
+| Script | It expects | Test of the new behaviour |
+|---|---|---|
+| `control/empty_log_accepted_forks_archive` | `restore-log DIR` without a cluster file | `test_continue_after_managers_refused_the_empty_log`, `test_require_absent_storage_node_that_shorter_archives_show_as_down_or_lack` |
+| `deploy/restore_log_leaves_forked_archive` | An empty directory counts as a lost disk | `test_require_storage_node_whose_directory_is_absent_or_empty` |

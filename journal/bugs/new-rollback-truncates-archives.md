@@ -19,7 +19,7 @@ is written again.
 The label may be deleted, as the manual says for renaming a cluster. So the archive checks too: if an entry or a summary
 has a valid checksum and a version that this build cannot read, the node logs that, changes nothing and does not join.
 
-**Not fixed.** Commit cbf6d5c and earlier builds read no `identity`, and have the same code that cuts the file. The
+**Not fixed here** (see [irreversible-steps.md](../irreversible-steps.md#commit-cbf6d5c)). Commit cbf6d5c and earlier builds read no `identity`, and have the same code that cuts the file. The
 manual says never to start them on upgraded data. `operations/rollback_to_first_release_truncates_archives` shows the loss.
 
 **Tests.** `test_mark_continued_directories_so_that_released_builds_refuse_them`, `test_refuse_directory_of_newer_build`
