@@ -31,14 +31,6 @@ from record import load_record  # noqa: E402
 from workload import FEATURE_RATES_HZ  # noqa: E402
 
 SCRIPT_PATH = Path(__file__).resolve()
-# Each of these has its own script, so --keep does not keep a round that fails no other check.
-REPORTED_CHECKS = {
-    "C11 not_triggered",
-    "T7 block_vetoes",
-    "O6 trigger_disk",
-    "F10 hold_with_trigger_fault",
-    "C12 stale_status",
-}
 
 
 def parse_profile(text):
@@ -59,6 +51,7 @@ def parse_arguments():
     parser.add_argument("--jobs", type=int, default=3, help="concurrent clusters")
     parser.add_argument("--profile", nargs="+", type=parse_profile, default=DEFAULT_PROFILES)
     parser.add_argument("--keep", type=Path, help="directory for the records of failed rounds")
+    parser.add_argument("--promises", nargs="+", help="only these, such as B1, set the exit status")
     parser.add_argument("--recheck", type=Path, nargs="+", help="check these kept rounds again")
     parser.add_argument("--round-directory", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -126,11 +119,7 @@ def spawn_round(profile, seed, work_directory, keep_directory):
                 )
                 + "\n"
             )
-    if (
-        keep_directory
-        and directory.exists()
-        and (not result or result["violations"].keys() - REPORTED_CHECKS)
-    ):
+    if keep_directory and directory.exists() and (not result or result["violations"]):
         keep_directory.mkdir(parents=True, exist_ok=True)
         (directory / "records/device.memory").unlink(missing_ok=True)
         for path in [*directory.glob("data/etcd-*"), *directory.glob("old-[es]*")]:
@@ -175,7 +164,11 @@ def main():
     totals, violated_checks = Counter(), set()
     for result in filter(None, results):
         totals.update(result["counts"])
-        violated_checks.update(result["violations"])
+        violated_checks.update(
+            check
+            for check in result["violations"]
+            if not arguments.promises or check.split()[0] in arguments.promises
+        )
     print(json.dumps(totals, sort_keys=True))
     print(
         f"{len(violated_checks)} violated checks in {totals['events']} events, "

@@ -42,6 +42,7 @@ class Checker:
         self.blocks = defaultdict(list)
         for _, block in self.ledger["luminosity"]:
             self.blocks[block.run].append(block)
+        self.progress = {(item.run, item.index): item for _, item in self.ledger["progress"]}
         self.index_triggers()
         self.index_outcomes()
         self.index_prescales()
@@ -70,14 +71,18 @@ class Checker:
                         self.add_violation("O3 number_reuse", f"{key} has two scheduled times")
                     elif times < known:
                         self.triggers[key] = times
-        # docs/connect-your-detector.md: after a power loss the run ends at the last known count.
+        # After a power loss the run may end early, if its last block says that it has.
         for row in (row for row in rows if row.kind == "power_loss" and self.blocks[row.run]):
-            for event in range(self.blocks[row.run][-1].end_event, row.event):
+            last_block = self.blocks[row.run][-1]
+            for event in range(last_block.end_event, row.event):
                 del self.triggers[row.run, event], self.hardware_triggers[row.run, event]
-                self.add_violation(
-                    "B1 known_102",
-                    f"{row.run, event} fired before the hardware lost power, and has no outcome",
-                )
+                self.counts["declared_omissions"] += 1
+                if not self.progress[row.run, last_block.index].count_flags & 1:
+                    self.add_violation(
+                        "B1 undeclared_omission",
+                        f"{row.run, event} fired before the hardware lost power, has no outcome,"
+                        " and the count is not marked as a lower bound",
+                    )
         for (run, event), (scheduled, seen) in sorted(self.triggers.items()):
             self.origins[run] = min(self.origins.get(run, math.inf), seen - scheduled)
             self.event_origins[run, event] = self.origins[run]
@@ -386,7 +391,9 @@ class Checker:
     def is_masked(self, key, source):
         is_masked = False
         for _, change in self.ledger["source"]:
-            if change.source == source and change.change >= 3 and (change.run, change.event) <= key:
+            if change.source == source and change.change in (3, 4) and (
+                (change.run, change.event) <= key
+            ):
                 is_masked = change.change == 3
         return is_masked
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from client import Client
 
-BINARY = Path("build/bin/talvik").resolve()
+BINARY = Path(os.environ.get("TALVIK_BINARY", "build/bin/talvik")).resolve()
 CLONE_NEWNET = 0x40000000
 
 

@@ -71,13 +71,16 @@ def parse_prescales(command):
     return {PATHS[name]: float(value) for name, value in pairs}
 
 
-def find_last_write(checker, entry, change) -> tuple:
-    """Returns the entry that names the final block of the `change` in `entry`, and that block."""
-    block = change.luminosity_block
-    for later_entry, delay in checker.ledger["prescale_delay"]:
-        if later_entry.sequence == entry.sequence + 1:
-            entry, block = later_entry, delay.luminosity_block
-    return entry, block
+def find_change(checker, request_entry, request):
+    """Returns the PrescaleChange that names the block of `request`, or None if the run ended."""
+    return next(
+        (
+            change
+            for entry, change in checker.ledger["prescale_change"]
+            if entry.sequence > request_entry.sequence and change.run == request.run
+        ),
+        None,
+    )
 
 
 def check_menus(checker):
@@ -85,7 +88,7 @@ def check_menus(checker):
     commands = {command["request_id"]: command for command in checker.record.commands}
     current, configured = dict(INITIAL_PRESCALES), None
     for entry in checker.record.entries:
-        changes = [item for item in entry.records if item.kind == "prescale_change"]
+        requests = [item for item in entry.records if item.kind == "prescale_request"]
         for item in entry.records:
             if item.kind == "menu" and item.run:
                 expected, configured = configured or current, None
@@ -98,20 +101,23 @@ def check_menus(checker):
             if command.get("command") == "configure":
                 checker.counts["menu_changes"] += 1
                 configured = parse_prescales(command)
-            elif command.get("command") == "prescale" and not changes:
+            elif command.get("command") == "prescale" and not requests:
                 (configured or current).update(parse_prescales(command))
             elif command.get("command") == "prescale":
-                change, expected = changes.pop(0), current | parse_prescales(command)
-                last_entry, block = find_last_write(checker, entry, change)
-                answered_block = command["answer"]["event"] if command["code"] == 200 else block
-                current = current | change.prescales
-                if (current, block) != (expected, answered_block):
-                    checker.add_violation("M8 menu", f"{change} differs from {command}")
-                check_change_time(checker, last_entry, change, block, command)
+                request, expected = requests.pop(0), current | parse_prescales(command)
+                current = current | request.prescales
+                if current != expected:
+                    checker.add_violation("M8 menu", f"{request} differs from {command}")
+                if change := find_change(checker, entry, request):
+                    block = change.luminosity_block
+                    answer = command["answer"]["event"] if command["code"] == 200 else block
+                    if (current | change.prescales, block) != (expected, answer):
+                        checker.add_violation("M8 menu", f"{change} differs from {command}")
+                    check_change_time(checker, entry, change, block, command)
 
 
 def check_change_time(checker, entry, change, block_index, command):
-    """docs/formats.md: a change is committed before its luminosity block begins."""
+    """docs/formats.md: a request is committed before its luminosity block begins."""
     checker.counts["prescale_changes"] += 1
     uncommitted_time = max(command["sent_ns"], checker.get_last_pending_time(entry))
     for block in checker.blocks[change.run]:
@@ -137,8 +143,8 @@ def check_prescales(checker):
         end_event = checker.blocks[run][-1].end_event if checker.blocks[run] else 0
         first_events = {block.index: block.first_event for block in checker.blocks[run]}
         indices = [
-            find_last_write(checker, entry, item)[1]
-            for entry, item in checker.ledger["prescale_change"]
+            item.luminosity_block
+            for _, item in checker.ledger["prescale_change"]
             if item.run == run
         ]
         expected = [

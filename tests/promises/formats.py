@@ -2,6 +2,7 @@
 
 import ctypes
 import struct
+import zlib
 from types import SimpleNamespace
 
 MAX_PAYLOAD_SIZE = 2400
@@ -137,6 +138,8 @@ RECORD_LAYOUTS = [
     ("unknown_type_count", "IIQ", "run luminosity_block event_count"),
     ("event_recovery", "I", "run"),
     ("storage_retirement", "H", "node"),
+    ("prescale_request", "IQ", "run request_id"),
+    ("node_disk", "BHQ", "role index disk_id"),
 ]
 
 
@@ -181,7 +184,7 @@ def decode_rejected_ranges(decoder, record):
 def decode_path_counts(data):
     """Maps a path to its event counts (before the prescale, after the prescale)."""
     numbers, value, shift = [], 0, 0
-    for byte in data:
+    for byte in zlib.decompress(data[2:], -15) if data.startswith(b"\xff\x7f") else data:
         value, shift = value | (byte & 127) << shift, shift + 7
         if byte < 128:
             numbers.append(value)
@@ -241,13 +244,14 @@ def decode_ledger_records(decoder):
         record.code, record.node, record.message = (decoder.read_string() for _ in range(3))
     elif kind == "menu":
         record.prescales = decode_menu(decoder)
-    elif kind == "prescale_change":
+    elif kind in ("prescale_change", "prescale_request"):
         record.prescales = dict(decoder.read_list("Hd"))
     elif kind == "path_counts":
         record.counts = decode_path_counts(decoder.read_bytes())
     elif kind == "progress":
         record.dead_times = decoder.read_list("BHq")
         record.uncertain_time, record.uncertain_events = decoder.read_values("qQ")
+        record.count_flags, record.uncertain_events = divmod(record.uncertain_events, 1 << 56)
         record.ends_in_pause, record.ends_block, flags = decoder.read_values("??B")
         record.ends_run = bool(flags & 1)
         record.corrections = decoder.read_values("IqQqqQqq?") if flags & 2 else None

@@ -73,7 +73,6 @@ def find_block(checker, key):
 
 
 def index_records(checker):
-    checker.progress = {(item.run, item.index): item for _, item in checker.ledger["progress"]}
     checker.actions = {item.request_id: (entry, item) for entry, item in checker.ledger["action"]}
     checker.run_commands = defaultdict(list)
     for command in checker.record.commands:
@@ -645,33 +644,54 @@ def check_command_results(checker):
 def check_masks(checker):
     """Only a command or the failure of an optional source changes a mask, and a drained filter gets
     no event."""
-    operator_masks, masked, drained = set(), set(), {}
+    masked, drained = set(), {}
+    operator_masks, scheduled_ends = {}, {}  # Each maps a source to (run, event).
     optional_sources = {0, 1, 2} if "optional" in checker.record.profile else set()
+    ended_run = 0
     for entry in checker.record.entries:
-        commands = [item.command.split() for item in entry.records if item.kind == "action"]
+        commands = [item.command.split()[:2] for item in entry.records if item.kind == "action"]
+        ended_run = max(
+            [ended_run, *(r.run for r in entry.records if r.kind == "state" and r.state >= 3)]
+        )
         for item in entry.records:
             if item.kind == "source" and item.change >= 3:
+                source, key = item.source, (item.run, item.event)
                 name = "mask" if item.change == 3 else "unmask"
-                if not any(words[:2] == [name, f"readout:{item.source}"] for words in commands):
+                has_command = any(words[1:] == [f"readout:{source}"] for words in commands)
+                operator_start = operator_masks.get(source, (math.inf,))
+                if item.change == 5:
+                    scheduled_ends[source] = key
+                    is_allowed = has_command
+                elif has_command:
+                    is_allowed = True
+                    if name == "unmask":
+                        operator_masks.pop(source, None)
+                        scheduled_ends.pop(source, None)
+                    elif ["mask", f"readout:{source}"] in commands:
+                        operator_masks[source] = min(operator_start, key)
+                elif name == "unmask" and source in scheduled_ends and (
+                    key >= scheduled_ends[source] or ended_run >= scheduled_ends[source][0]
+                ):
+                    is_allowed = True
+                    operator_masks.pop(source, None)
+                    del scheduled_ends[source]
+                elif name == "mask" and key == operator_start:
+                    is_allowed = True  # An automatic unmask has cancelled this later mask.
+                else:
                     checker.counts[f"automatic_{name}s"] += 1
-                    if (
-                        item.source not in optional_sources
-                        or (name == "unmask" and item.source in operator_masks)
-                        or (name == "mask" and len(masked - {item.source}) >= 2)
-                    ):
-                        checker.add_violation(
-                            "F15 automatic_mask",
-                            (
-                                f"entry {entry.sequence}: {item}; masked {masked}, by the operator"
-                                f" {operator_masks}"
-                            ),
-                        )
-                (masked.add if name == "mask" else masked.discard)(item.source)
-            elif item.kind == "action" and item.command.split()[0] in ("mask", "unmask"):
-                words = item.command.split()
-                (operator_masks.add if words[0] == "mask" else operator_masks.discard)(
-                    int(words[1].split(":")[1])
-                )
+                    is_allowed = source in optional_sources and (
+                        key < operator_start if name == "unmask" else len(masked - {source}) < 2
+                    )
+                if not is_allowed:
+                    checker.add_violation(
+                        "F15 automatic_mask",
+                        (
+                            f"entry {entry.sequence}: {item}; masked {masked}, by the operator"
+                            f" {operator_masks}, until {scheduled_ends}"
+                        ),
+                    )
+                if item.change != 5:
+                    (masked.add if name == "mask" else masked.discard)(source)
             elif item.kind == "filter" and item.draining:
                 times = [
                     s["received_ns"]
@@ -869,6 +889,7 @@ def summarize_block(checker, block):
         and uncertain_count <= 0.001 * len(outcomes)
         and progress.uncertain_time <= 0.001 * active_time
         and all(reason != UNMEASURED_REASON for reason, _, _ in block.dead_times)
+        and not progress.count_flags
     )
     return summary, bool(is_good)
 

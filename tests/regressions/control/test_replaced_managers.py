@@ -47,18 +47,17 @@ def test_deny_no_event_of_a_later_run(replace_manager, cluster):
             assert code != 200 or json.loads(body)["outcome"] == json.loads(expected)["outcome"]
 
 
-def test_deny_no_later_run_in_a_list(replace_manager, cluster):
+def test_deny_no_later_run_in_a_list(replace_manager, network, cluster):
     take_run(cluster)
-    # The manager still reaches storage:0, whose archive would have run 2 if it heard the successor.
     old_status = replace_manager("storage:1")
-    with cluster.pause_nodes("storage:0"):
+    # The replaced manager still reaches storage:0, whose archive never gets run 2.
+    with network.cut_links(["storage:0"], [f"manager:{1 - old_status['active_manager']}",
+                                           "storage:1"]):
         cluster.control("start", "--force")
-        connections = [open_request(f"{get_active_origin(old_status)}/v1/{path}"
-                                    "?first_run=2&last_run=2")
-                       for path in ("runs", "log", "good-blocks")]
-    for connection in connections:
-        response = connection.getresponse()
-        assert response.status not in (400, 404), response.read()
+        for path in ("runs", "log", "good-blocks"):
+            code, _, body = send_request(
+                f"{get_active_origin(old_status)}/v1/{path}?first_run=2&last_run=2")
+            assert code not in (400, 404), body
 
 
 def test_report_no_stop_from_the_status_of_an_earlier_run(replace_manager, cluster):
@@ -101,13 +100,14 @@ def test_continue_a_subscription_into_the_next_run(replace_manager, cluster):
 
 def test_mark_the_old_answers_of_a_resumed_manager(cluster):
     cluster.up({"trigger.duration": None})
-    for run in range(1, 6):
+    for run in range(1, 11):
         old_status = cluster.wait_for_status(lambda status: status["ready"])
         with cluster.pause_nodes(get_active_node(old_status)):
             wait_for_failover(cluster, old_status)
             start_run(cluster)
             connections = [open_request(get_active_origin(old_status) + path)
                            for path in [f"/v1/runs/{run}/events/0"] + ["/v1/status"] * 4]
+            time.sleep(0.1)
         assert connections[0].getresponse().status != 404
         for response in (connection.getresponse() for connection in connections[1:]):
             if response.status == 200 and UNCONFIRMED_HEADER not in response.headers:
