@@ -1,0 +1,121 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day, and
+a later one may replace it. The [manual](../docs/) describes today's product.
+
+- [bugs/](bugs/) has one entry for each bug that was fixed: its cause, the fix and its test.
+- [leads.md](leads.md) lists suspected bugs that nobody has confirmed.
+
+## Ledger and etcd
+
+- [ledger-and-leadership](ledger-and-leadership.md): The ledger, and who writes it
+- [event-outcomes](event-outcomes.md): Outcomes of single events
+- [etcd-recovery](etcd-recovery.md): Recovering etcd from old, empty and lost disks
+- [etcd-client-failover](etcd-client-failover.md): Getting a commit through an etcd failover
+- [needless-failovers](needless-failovers.md): Needless failovers in a large farm
+- [long-history](long-history.md): A long history: checkpoints, summaries and retirement
+
+## Trigger, time and luminosity
+
+- [trigger-and-credits](trigger-and-credits.md): The trigger record, credits and stamps
+- [trigger-hardware](trigger-hardware.md): Taking triggers from hardware
+- [hardware-input](hardware-input.md): Treating hardware and plug-ins as input
+- [trigger-lookahead](trigger-lookahead.md): Scheduling the generator ahead of time
+- [trigger-types](trigger-types.md): Trigger types, partial sources and large events
+- [trigger-reservation](trigger-reservation.md): Counting triggers when the trigger loses its disk
+- [trigger-lineage](trigger-lineage.md): A replaced trigger disk that returns
+- [raw-tail](raw-tail.md): Triggers without a record: agreement, a lower bound, and raw fragments
+- [durable-luminosity](durable-luminosity.md): Luminosity that survives the trigger's disk
+- [run-time-accounting](run-time-accounting.md): Live, dead and paused time
+- [unmeasured-time](unmeasured-time.md): Unmeasured time, and blame on direct evidence
+
+## Sources and readouts
+
+- [synthetic-source](synthetic-source.md): Generating and checksumming fragments cheaply
+- [readout-buffer](readout-buffer.md): The readout buffer: release by event, and fragments without triggers
+- [readout-reports](readout-reports.md): What 400 readouts cost the trigger and the manager
+- [failed-sources](failed-sources.md): Stopping the trigger for a failed source
+- [automatic-resync](automatic-resync.md): Resynchronizing without an operator, and the recorded fraction
+- [stragglers](stragglers.md): Stragglers: wait in the readouts, without a credit
+
+## Event building and the network
+
+- [builder-stage](builder-stage.md): Direct pull or a stage of builders
+- [transport-variants](transport-variants.md): TCP, UDP and io_uring variants of the pull
+- [memory](memory.md): Buffers and copies
+- [data-path-cost](data-path-cost.md): The cost of a response on one host, incast at MTU 1,500, and the puller's constants
+- [incast](incast.md): Incast: a window that only real losses shrink
+- [build-window](build-window.md): How many builds the farm runs at once
+- [random-loss](random-loss.md): Random loss, long paths and the cause of a late build
+- [connecting](connecting.md): Connecting 600,000 pairs
+- [aggregators](aggregators.md): Relays that take the filters' connections off the manager
+
+## Scheduling
+
+- [blocks](blocks.md): Block size and hedging in the first scheduler, which slot-scheduler replaced
+- [slot-scheduler](slot-scheduler.md): Scheduling by slots
+- [backlog-drain](backlog-drain.md): Draining a backlog behind fresh events
+- [wake-ups](wake-ups.md): Wake-ups and scheduling
+- [filter-wake-ups](filter-wake-ups.md): Wake-ups of a filter farm
+- [control-headroom](control-headroom.md): One manager core for 400 readouts and 1,500 filters
+
+## Selection and menus
+
+- [builtin-selection](builtin-selection.md): The cost and the statistics of the built-in selection
+- [selection-pool](selection-pool.md): The selection pool
+- [selection-runtime](selection-runtime.md): A selection that runs as a program must also run in a worker
+- [menus](menus.md): Paths, prescales and libraries in the ledger; see also menu-by-command
+- [menu-by-command](menu-by-command.md): Only a command changes the menu
+- [prescale-boundary](prescale-boundary.md): A prescale's block begins after its commit
+- [large-menus](large-menus.md): The cost of a large menu in the ledger
+- [conditions](conditions.md): Conditions for each luminosity block
+
+## Storage
+
+- [storage-write-path](storage-write-path.md): Storage write path: direct I/O, preallocation and write size
+- [storage-credits](storage-credits.md): Storage for single events: credits, small writes and failure domains
+- [storage-window](storage-window.md): Assigning no more events than the disks can take
+- [storage-budget](storage-budget.md): Busy before the disks are full
+- [storage-recovery](storage-recovery.md): Storage recovery without a table of batches
+
+## Transfer and audit
+
+- [transfer](transfer.md): Transfer: files per stream and luminosity block
+- [deletion-receipts](deletion-receipts.md): Deletion needs a receipt
+- [irreversible-steps](irreversible-steps.md): Irreversible steps on partial evidence
+- [audit](audit.md): The audit: a scan on each node, and a merge in windows
+
+## Operation
+
+- [launcher](launcher.md): Starting, supervising and stopping the nodes of a host
+- [membership](membership.md): Adding and retiring nodes
+- [node-agreement](node-agreement.md): Nodes that disagree
+- [node-logs](node-logs.md): Logs that never block a node
+- [control-api](control-api.md): The control API and the console
+- [api-security](api-security.md): Tokens, HTTPS, and a server that keeps answering
+- [diagnosis](diagnosis.md): Naming the true cause, and noticing bad data
+- [shift-history](shift-history.md): The shift's history, and live samples
+
+## Measurements
+
+- [baseline](baseline.md): The first commit with all four roles, and its figures
+- [rated-rate](rated-rate.md): What limits the rated rate
+- [one-host-figures](one-host-figures.md): Earlier figures on one host
+- [one-host-regressions](one-host-regressions.md): Two regressions on one host
+- [scale-out](scale-out.md): Runs on separate machines
+- [whole-farm](whole-farm.md): Holding 100 kHz on 1,500 filters
+- [farm-simulator](farm-simulator.md): The farm simulator and generated farms
+- [worst-farms](worst-farms.md): The worst generated farms
+- [overload-tests](overload-tests.md): Twice the load of each resource
+- [failure-costs](failure-costs.md): What each failure costs
+- [soak](soak.md): Do memory and disk use stay level?
+
+## Tests and code
+
+- [simulator](simulator.md): The deterministic simulator
+- [history-check](history-check.md): The independent history check
+- [checking-recovery](checking-recovery.md): Checking unattended recovery
+- [assumptions](assumptions.md): Assumptions about Linux and etcd
+- [testbed](testbed.md): Testbed: real drops without slowing the rest
+- [reproduction-scripts](reproduction-scripts.md): The reproduction scripts, and the tests that replaced them
+- [code-structure](code-structure.md): Keeping the layers apart
