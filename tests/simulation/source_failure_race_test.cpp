@@ -278,6 +278,18 @@ TEST_P(SourceFailureRace, LimitTriggersForFailedReadoutWhileTriggerNodeIsOut) {
   EXPECT_LT(finish_test().incomplete_count, 0.7 * kRateHz);
 }
 
+TEST_P(SourceFailureRace, LimitTriggersThatGeneratorMakesUpAfterHang) {
+  start_cluster({kLargeBuffers, "trigger.rate=2kHz", "manager.source_timeout=5s"});
+  const EventNumber first_event = get_seen_end();
+  for (const NodeId node : {kTriggerId, kReadout1}) cluster->get_process(node).pause();
+  simulator.run_for(2s);
+  for (const NodeId node : {kTriggerId, kReadout1}) cluster->get_process(node).resume();
+  simulator.run_for(400ms);
+  EXPECT_LT(get_seen_end() - first_event, 1.3 * kRateHz);
+  EXPECT_GT(get_dead_time_share(kTriggerId), 0.9);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
 TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {
   start_hardware();
   cluster->stop_node(kReadout1, StopMode::kKill);
