@@ -8,7 +8,7 @@ named after the tester's part. CI ran the 13 of open bugs, as expected failures.
 | Run all scripts in CI as they are | Most sleep for 20 to 60 s, so roughly 4 hours of cluster time. They assume an idle host | Too slow, and any one could block CI |
 | Put one adapter under them | The same times and sleeps | Rejected |
 | Drop each script whose fix names a test | None | Rejected: many such tests check only one cause, with a fake peer |
-| Compare each verdict with the test's assertions, and port the rest | 83 scripts became `tests/regressions` | Chosen |
+| Compare each verdict with the test's assertions, and port the rest | 91 scripts became `tests/regressions` | Chosen |
 
 **Method.** A program joined each script with its entry in [bugs/](bugs/) and the tests that the entry names. I read each script's claim and verdict beside
 the assertions of those tests (the first 1,300 characters of each; not the fixtures that they call). A script was dropped if a test sets up the same fault and
@@ -66,6 +66,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `domains/lost_trigger_times_block_retirement` | Trigger times that were lost earlier block the retirement of a node with a failed disk (c9f8ba2a) | regressions/storage/test_storage_recovery.py: `test_retire_a_failed_disk_although_earlier_trigger_times_are_lost` |
 | `exports/configure_evicts_library_of_open_run` | Eight `configure` commands delete the filters' copy of the open run's library | regressions/selection/test_filter_membership.py: `test_rejoin_an_open_run_whose_library_was_replaced_often` |
 | `followers/backlog_age_restarts_in_open_run` | A failover or a power cut in an open run resets the backlog's age, and clears `transfer_backlog` | regressions/control/test_alarm_conditions.py: `test_keep_the_backlog_age_of_an_open_run_through_a_failover` |
+| `generations/seed_crash_blocks_cold_start` | One crash of the seed member blocks the cold start after a mount has returned | regressions/etcd/test_failed_cold_starts.py: `test_start_after_a_failed_cold_start` |
 | `hardware/late_trigger_moves_live_time` | One trigger at the end of an outage turns a pause into dead time | regressions/trigger/test_time_in_outages.py: `test_count_a_pause_during_an_outage_of_the_link_to_the_hardware` |
 | `history/block_vetoes_estimated_silently` | - Kind: wrong answer, minor. Promises: T10 (an estimate of a block's totals is declared), T7 (vetoes equal the hardware's log). Not a known bug. | regressions/trigger/test_time_in_outages.py: `test_declare_the_vetoes_that_an_outage_makes_estimates` |
 | `history/fired_event_not_triggered` | - Kind: wrong answer. Promise: C11 (an event query gives `in_flight` or `not_triggered` truthfully). Not a known bug. | regressions/control/test_queries_in_outages.py: `test_deny_no_fired_event_while_the_trigger_node_hangs` |
@@ -82,11 +83,16 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `intervals/lost_records_move_live_time_into_pause` | After the loss of the trigger's disk, live time is placed inside a pause | regressions/trigger/test_time_in_outages.py: `test_keep_a_pause_whose_records_are_lost` |
 | `ledgers/fired_event_denied_after_trigger_restart` | After a restart of the trigger node, an event that the hardware has fired is `not_triggered` | regressions/control/test_queries_in_outages.py: `test_deny_no_fired_event_while_the_trigger_node_returns_with_an_empty_disk` |
 | `maintenance/surviving_standby_accepts_old_log` | After the loss of two etcd machines, the surviving standby forks the ledger, and `restore-log` refuses to repair it | regressions/etcd/test_lost_members.py: `test_write_nothing_to_the_lagging_log_of_the_last_member` |
+| `mounts/dead_disk_blocks_settling` | A node on the empty mount point of a dead disk keeps the cluster unsettled, and cannot be retired | regressions/storage/test_absent_disks.py: `test_settle_and_end_a_reload_while_an_absent_disk_may_have_a_trigger_file` |
 | `mounts/pause_lifts_repair_reserve` | A short pause of a storage node lets a repair take the space of the undecided events | regressions/storage/test_storage_recovery.py: `test_leave_the_space_of_undecided_events_during_pauses_of_a_repair` |
+| `mounts/remount_hides_saved_events` | Events that were saved into empty mount points are hidden by the remount, and then pruned as lost | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
 | `mounts/retired_filters_block_start` | Retired filters count as absent, so `start` is refused after an upgrade of the selection library | regressions/selection/test_menu_changes.py: `test_start_with_an_upgraded_library_while_half_of_the_filters_are_retired` |
 | `operations/restore_log_repeats_request` | After `restore-log`, a repeated `request_id` takes effect a second time | regressions/etcd/test_lost_members.py: `test_answer_a_repeated_request_after_a_restoration` |
+| `plans/unopened_record_hides_vetoes` | The status says that 100% were recorded while the trigger cannot open its record | regressions/storage/test_absent_disks.py: `test_lower_the_recorded_fraction_while_the_trigger_node_lacks_its_disk` |
 | `prescales/semaphore_blocks_menu_change` | A filter's only worker with a System V semaphore makes `configure` fail, and `start` after an edit | regressions/selection/test_menu_changes.py: `test_change_the_menu_of_a_selection_with_an_exclusive_device`. The key `exclusive` now declares such a device |
 | `probes/host_name_prevents_exit_probe` | The exit probe is never sent to a readout whose host is configured by name | regressions/trigger/test_trigger_disks.py: `test_keep_healthy_sources_if_the_generator_loses_its_disk_and_a_readout` |
+| `pruning/late_disks_confirm_loss` | `--allow-lost-events` believes nodes that started before their disks were mounted | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
+| `pruning/unlisted_mount_confirms_loss` | `--allow-lost-events` believes nodes that started before an unlisted mount | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
 | `records/waiting_triggers_stall_masked_source` | A mask from the next trigger does not end the wait while triggers wait in the generator | regressions/sources/test_source_masks.py: `test_end_a_stall_by_a_mask_that_follows_the_waiting_triggers` |
 | `reports/alarm_log_omits_node` | `talvik log` never names a node that fails while the same alarm is open for a lower index | regressions/control/test_alarm_conditions.py: `test_log_a_node_that_fails_while_its_alarm_is_open` |
 | `reports/console_dialog_run` | Six of the console's dialogs do not show the run, and a stale page can still confirm a command | regressions/control/test_console_safety.py: `test_name_the_run_in_each_dialog_and_disable_all_commands_of_a_stale_page` |
@@ -104,9 +110,11 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `revocations/class_override_resets_configured_fractions` | `replay --set fragments.class.N...` resets the configured fractions of the other classes | regressions/selection/test_menu_changes.py: `test_replay_with_the_configured_fractions_of_other_event_classes` |
 | `scale/large_batch_is_never_repaired` | A batch that needs longer than 2 s + size / 5 MB/s to cross the link is never restored | regressions/storage/test_storage_recovery.py: `test_repair_a_batch_that_takes_seconds_on_its_link` |
 | `scale/oversized_report_stops_farm` | A filter's report outgrows the 4 MiB frame limit, and the whole farm stops for good | regressions/selection/test_large_menus.py: `test_drain_a_backlog_of_events_that_fire_many_paths` |
+| `seeding/replaced_disk_blocks_cold_start` | Replacing a disk that was full at a cold start blocks every later cold start | regressions/etcd/test_failed_cold_starts.py: `test_start_after_a_failed_cold_start` |
 | `sources/optional_source_down_before_timeout` | A source that is not required is declared down after 70% of `manager.source_timeout` | regressions/sources/test_source_masks.py: `test_wait_the_whole_timeout_for_an_optional_source` |
 | `storage/retirement_waits_for_pruned_batches` | A retired storage node never becomes empty if one of its files is partly pruned | regressions/storage/test_storage_recovery.py: `test_retire_a_node_with_a_partly_pruned_file` |
 | `supervision/mask_raises_path_flooding` | A mask raises `path_flooding` in a run that keeps most events | regressions/control/test_alarm_conditions.py: `test_report_no_flood_after_a_mask` |
+| `volumes/state_directory_hides_missing_mount` | In the mount namespace of the packaged units, an empty mount point confirms a loss | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
 | `witnesses/placeholder_hides_trigger_copy` | The trigger's replacement file without times hides the storage nodes' intact copies | regressions/trigger/test_trigger_disks.py: `test_keep_the_times_of_a_copied_block_with_a_backlog` |
 
 ## Ported, and run by hand
@@ -114,7 +122,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | Script | The bug | Test, under `tests/` |
 |---|---|---|
 | `commands/storage_hedges_halve_throughput` | With more than two storage nodes, overloaded storage links carry almost six copies of each event | regressions/scale/test_large_loads.py: `test_save_three_quarters_of_what_overloaded_storage_links_carry`; unit/filter/batch_replicator_test.cpp: `ask_for_a_third_copy_as_a_hedge_if_the_second_credit_is_late`; unit/storage/credit_issuer_test.cpp: `keep_the_credit_of_a_stalled_filter_while_others_share_the_link` |
-| `connectors/subscriber_delays_run` | One subscriber delays the saving of events by seconds if the storage link is under 20 MB/s | regressions/scale/test_large_loads.py: `test_delay_no_event_for_a_subscriber_behind_a_slow_link` |
+| `connectors/subscriber_delays_run` | One subscriber delays the saving of events by seconds if the storage link is under 20 MB/s | regressions/scale/test_large_loads.py: `test_delay_no_event_for_a_subscriber_behind_a_slow_link`; unit/control/sample_fetcher_test.cpp: `queue_one_sample_and_leave_most_of_a_slow_link_idle` |
 | `ledgers/readout_memory_grows_during_run` | Every readout's memory grows without bound during a run without faults | regressions/scale/test_large_loads.py: `test_keep_the_memory_of_a_readout_constant`; unit/readout/fragment_timeouts_test.cpp: `keep_no_passed_deadline_while_the_source_makes_progress` |
 | `queues/slow_filter_holds_write_credits` | REGRESSION: one filter with a slow path to storage stops all filters from saving events | regressions/scale/test_large_loads.py: `test_save_the_events_of_other_filters_while_one_link_is_slow`; unit/storage/credit_issuer_test.cpp: `admit_one_more_filter_each_time_the_age_of_a_credit_doubles`, `expire_credits_of_slow_filters_that_other_batches_have_overtaken` |
 | `scale/large_backlog_blocks_failover` | After a manager failover with over 8.4 million undecided events, the trigger never reaches a manager again | regressions/scale/test_large_loads.py: `test_fail_over_with_millions_of_undecided_events`; unit/transport/tcp_transport_test.cpp: `deliver_burst_above_the_queue_limit_and_report_its_progress` |
@@ -128,7 +136,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 |---|---|---|
 | `analysis/stream_filter_ignores_other_files` | `--stream` silently selects nothing in the files of another stream | cluster/test_transfer_completeness.py: `test_refuse_a_stream_that_a_stream_directory_lacks` |
 | `analysis/subscriber_is_silent_after_lower_run` | A subscriber discards every sample once the run number has fallen | cluster/test_subscription.py: `test_read_the_paths_of_a_cluster_that_is_set_up_anew` |
-| `archives/foreign_disk_under_running_trigger` | A running trigger node serves and deletes the disk of another cluster | cluster/test_mounts.py: `test_leave_another_disk_under_a_running_trigger_unchanged`, `test_copy_no_trigger_file_to_a_disk_that_is_mounted_during_a_pass` |
 | `archives/retired_disks_fail_transfer_from_directory` | `transfer --data` fails once the disks of two retired nodes are removed | cluster/test_transfer_completeness.py: `test_transfer_from_a_directory_without_the_disks_of_retired_nodes` |
 | `backlogs/launcher_refuses_valid_plugins` | The launcher refuses two valid source plug-ins that need different versions of one library | cluster/test_bad_input.py: `test_accept_plugins_with_different_libraries_of_one_soname`, `test_fail_check_of_plugin_that_exits_in_load` |
 | `backups/event_query_denies_copied_trigger_record` | `talvik event` calls a trigger record lost while a replaced storage node copies it | cluster/test_trigger_record.py: `test_query_event_whose_record_only_one_storage_node_has` |
@@ -189,8 +196,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `domains/replay_ignores_value_of_cluster_file` | After a `configure`, `replay --set` ignores a value that equals the cluster file's | cluster/test_replay.py: `test_override_a_configured_value_with_that_of_the_cluster_file` |
 | `domains/restore_log_uses_retired_archive` | `restore-log DIRECTORY` takes storage nodes in another directory for lost disks (6a840d2d) | cluster/test_log_restoration.py: `test_require_storage_node_that_the_cluster_file_places_elsewhere`, `test_require_storage_node_whose_directory_is_absent_or_empty` |
 | `domains/silent_node_delays_trigger_copies` | A silent storage node stops the copies of the open run's trigger record for 20 s (c9f8ba2a) | cluster/test_trigger_record.py: `test_skip_a_silent_node_when_verifying_copies` |
-| `edits/alternating_missing_mounts_fork_ledger` | One missing mount at each of two starts loses a committed command and forks the ledger | cluster/test_etcd_mounts.py: `test_wait_for_log_below_mount`, `test_return_to_two_former_mounts`, `test_drop_mounts_key_with_damaged_name` |
-| `edits/damaged_mounts_key_blocks_cold_start` | A flipped bit in the name of the key `mounts/N` makes a whole log unreadable | cluster/test_etcd_mounts.py: `test_wait_for_log_below_mount`, `test_return_to_two_former_mounts`, `test_drop_mounts_key_with_damaged_name` |
 | `edits/multiline_create_error_hides_cause` | A `create` error with a line break gives exit status 1, and only its last line is shown | cluster/test_create_errors.py: `test_report_all_lines_of_create_error` |
 | `edits/slow_failed_create_keeps_readouts_down` | A `create` that fails after more than 1 s gives no exit status, so the service never restarts | cluster/test_create_errors.py: `test_retry_create_beyond_restart_budget` |
 | `exports/prescale_refuses_path_with_equals_sign` | `ctl prescale` cannot name a path such as `njets>=2` | cluster/test_menu_commands.py: `test_prescale_path_whose_name_has_separators` |
@@ -198,12 +203,8 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `exports/replay_reformats_parameters` | Replay refuses an unchanged selection whose version has a hash of its parameters | cluster/test_replay.py: `test_pass_the_recorded_parameters_with_only_the_overrides` |
 | `exports/subscriber_oversamples_slow_events` | A subscriber's sample has too many of the events whose selection is slow | cluster/test_subscription.py: `test_sample_fast_events_as_often_as_slow_ones` |
 | `exports/subscriber_reads_other_cluster` | `subscribe` yields the events of another cluster that has taken the ports | cluster/test_subscription.py: `test_yield_no_event_of_another_cluster_on_the_same_ports` |
-| `generations/new_disk_after_interrupted_cold_start` | After an interrupted cold start, a new disk lets the old log on a returned mount win | cluster/test_etcd_mounts.py: `test_wait_with_new_disk_after_interrupted_cold_start`, `test_exit_after_unmount_under_supervisor`, `test_start_after_crash_of_seed_member` |
-| `generations/second_interrupted_cold_start_forks_ledger` | A second interrupted cold start hides the generation that the old disks lack | cluster/test_etcd_mounts.py: `test_wait_after_two_interrupted_cold_starts`, `test_wait_with_new_disk_after_interrupted_cold_start`, `test_start_after_replacing_the_disk_that_failed_a_cold_start`, `test_start_after_crash_of_seed_member`; cluster/test_mounts.py: `test_name_the_mount_for_which_a_cold_start_waits` |
-| `generations/seed_crash_blocks_cold_start` | One crash of the seed member blocks the cold start after a mount has returned | cluster/test_etcd_mounts.py: `test_wait_with_new_disk_after_interrupted_cold_start`, `test_exit_after_unmount_under_supervisor`, `test_start_after_crash_of_seed_member` |
-| `generations/unmount_under_supervisors_revives_old_log` | A running supervisor starts etcd in the mount point of its recorded volume | cluster/test_etcd_mounts.py: `test_wait_with_new_disk_after_interrupted_cold_start`, `test_exit_after_unmount_under_supervisor`, `test_start_after_crash_of_seed_member` |
+| `histories/cold_start_wait_blames_manager` | The wait for a hung storage node after a cold start is charged to a healthy manager | cluster/test_time_accounting.py: `test_charge_wait_after_cold_start_to_hung_storage_node` |
 | `identity/earlier_directory_answers_from_live_cluster` | `--data` on an earlier cluster's directory reads and commands the live cluster | cluster/test_control_answers.py: `test_send_no_command_from_directory_of_earlier_cluster` |
-| `ledgers/trigger_writes_into_empty_mount_point` | The trigger writes its record into the empty mount point of its disk, and loses blocks when the disk returns | cluster/test_mounts.py: `test_write_no_trigger_record_into_a_mount_point` |
 | `losses/repeated_transfer_keeps_recovered_loss` | After one failed report, a repeated transfer does not revoke the loss of a recovered block | cluster/test_good_blocks.py: `test_omit_good_block_with_lost_events_before_pruning` |
 | `losses/silent_trigger_delays_block_transfer` | A silent trigger node delays the transfer of closed blocks by 10 s | cluster/test_data_access.py: `test_transfer_a_copied_block_without_reading_from_the_trigger`. It requires no read from the trigger node instead of timing the transfer |
 | `maintenance/added_nodes_take_trigger_record` | A storage node copies no trigger file from a node that a reload has added | cluster/test_trigger_record.py: `test_copy_the_record_from_a_node_that_a_reload_has_added` |
@@ -211,28 +212,24 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `maintenance/follower_ignores_added_storage_nodes` | After the addition of etcd members, a running follower ignores all new storage nodes | cluster/test_transfer.py: `test_follow_storage_nodes_that_are_added_with_a_restart` |
 | `maintenance/replacement_during_run_loses_trigger_record` | Replacing the storage machines during a run loses the trigger records of earlier runs | cluster/test_trigger_record.py: `test_report_an_uncopied_earlier_run_during_a_run` |
 | `maintenance/restore_log_skips_retiring_node` | `restore-log` skips a node that is being retired, although it may have the longest archive | cluster/test_log_restoration.py: `test_require_retired_storage_node_that_still_holds_events` |
-| `mounts/copier_writes_to_foreign_disk` | A running storage node still writes trigger files to another cluster's disk | cluster/test_mounts.py: `test_leave_another_disk_under_a_running_trigger_unchanged`, `test_copy_no_trigger_file_to_a_disk_that_is_mounted_during_a_pass` |
-| `mounts/dead_disk_blocks_settling` | A node on the empty mount point of a dead disk keeps the cluster unsettled, and cannot be retired | cluster/test_mounts.py: `test_store_nothing_in_an_empty_mount_point`, `test_settle_and_end_a_reload_while_a_dead_disk_may_have_a_trigger_file` |
-| `mounts/remount_hides_saved_events` | Events that were saved into empty mount points are hidden by the remount, and then pruned as lost | cluster/test_mounts.py: `test_store_nothing_in_an_empty_mount_point`, `test_settle_and_end_a_reload_while_a_dead_disk_may_have_a_trigger_file` |
 | `operations/audit_skips_retired_runs_at_destination` | `talvik audit --transferred DESTINATION` is clean although a retired run's files are gone | cluster/test_transfer_completeness.py: `test_audit_retired_runs_at_their_destination` |
 | `operations/copy_cannot_reuse_path` | `talvik copy --prune` can never use a path twice | cluster/test_transfer_completeness.py: `test_copy_two_runs_to_the_same_path` |
 | `operations/down_without_token_file_kills_readouts` | `talvik down` crashes the supervisor if `api_token` is absent, and the undecided events are discarded | cluster/test_readout_protection.py: `test_down_drains_run_without_token_file`, `test_down_refuses_while_the_run_cannot_be_stopped` |
 | `operations/moved_control_host_is_no_standby` | After the documented change of a control host's address, its manager is no standby, and no alarm says so | cluster/test_membership.py: `test_name_standby_whose_new_address_the_nodes_do_not_know` |
+| `operations/rollback_to_first_release_truncates_archives` | One start of commit cbf6d5c erases the newer ledger entries on every storage node | cluster/test_released_data.py: `test_lock_the_first_release_out_of_continued_archives` |
 | `operations/rollback_truncates_ledger_archives` | One start of the previous release erases the newer ledger entries on every storage node | cluster/test_released_data.py: `test_mark_continued_directories_so_that_released_builds_refuse_them`; cluster/test_bad_input.py: `test_refuse_directory_of_newer_build`; unit/storage/storage_node_test.cpp: `leave_ledger_records_of_newer_version_unchanged` |
 | `operations/sigterm_after_start_kills_readouts` | SIGTERM in a host's first second kills readouts that hold undecided events | cluster/test_readout_protection.py: `test_keep_readout_on_sigterm_during_start_of_its_host` |
 | `operations/transfer_from_copy_reports_later_run_lost` | `talvik transfer --data COPY` says that intact events of later runs have no good copy | cluster/test_transfer_completeness.py: `test_transfer_only_the_run_of_a_copy` |
 | `outcomes/event_without_fragments_has_time_zero` | The selection gets the trigger time 0 for an event whose sources are all masked, and the audit fails | cluster/test_failures.py: `test_pass_trigger_time_of_event_without_fragments` |
-| `plans/full_disk_drops_plan_and_forks_ledger` | A member with a full disk adopts a plan that it has not stored, so an old log wins later | cluster/test_etcd_mounts.py: `test_adopt_no_plan_that_a_full_disk_cannot_store` |
+| `plans/full_disk_drops_plan_and_forks_ledger` | A member with a full disk adopts a plan that it has not stored, so an old log wins later | cluster/test_etcd_disks.py: `test_adopt_no_plan_that_a_full_disk_cannot_store` |
 | `plans/reload_refuses_new_address_of_first_host` | The procedure for a new address fails for the first host of the packaged layout | cluster/test_membership.py: `test_fail_over_to_manager_with_new_address` |
-| `plans/unopened_record_hides_vetoes` | The status says that 100% were recorded while the trigger cannot open its record | cluster/test_mounts.py: `test_fire_no_trigger_after_a_start_in_a_mount_point` |
+| `plans/replaced_trigger_host_blocks_run` | A replaced trigger machine without the old one's mount takes no data, and the run cannot stop | cluster/test_disks.py: `test_continue_a_run_once_the_trigger_has_a_disk` |
 | `procedures/etcd_bit_flip_spreads_to_all_members` | One flipped bit on the etcd leader's disk spreads to every member that restarts (rest of 1.4) | cluster/test_etcd.py: `test_survive_flipped_bit_on_the_leader_and_a_rolling_restart`, `test_replace_damaged_database_of_a_running_member`; unit/etcd/recovery_policy_test.cpp: `replace_damaged_logs_one_at_a_time_and_voters_first` |
 | `procedures/retirement_drops_last_trigger_record` | `talvik reload` releases a retired storage node's disk that holds the last copy of the trigger record | cluster/test_trigger_record.py: `test_retire_the_node_with_the_only_copy` |
 | `procedures/retirement_skips_files_without_manifest` | `--retire --allow-removed-files` reads no stream file of a block whose manifest has left (rest of 5.10) | cluster/test_verification.py: `test_retire_no_run_with_a_damaged_file_without_manifest` |
 | `procedures/verification_reads_cache_without_direct_io` | On ext4 with `data=journal`, the verification before pruning still reads mapped pages (rest of 5.4) | cluster/test_transfer_evidence.py: `test_prune_no_mapped_file_without_direct_io` |
 | `pruning/down_trusts_stale_manager` | `talvik down` trusts a replaced manager, and ends the readouts of a run in progress | cluster/test_readout_protection.py: `test_down_prefers_run_lock_to_unconfirmed_status` |
 | `pruning/export_needs_hard_links` | `talvik export` always fails on a FUSE mount without hard links | cluster/test_failed_output.py: `test_keep_a_file_that_appears_during_an_export` |
-| `pruning/unlisted_mount_confirms_loss` | `--allow-lost-events` believes nodes that started before an unlisted mount | cluster/test_mounts.py: `test_confirm_no_loss_before_an_unlisted_mount`; unit/audit/data_server_test.cpp: `deny_no_batch_before_the_mount_check` |
-| `pruning/unmounted_disks_confirm_loss` | `--allow-lost-events --prune` deletes intact events of disks that are unmounted under their nodes | unit/audit/data_server_test.cpp: `deny_no_file_while_the_disk_is_unmounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted` |
 | `readers/console_mislabels_latency_limit` | The console says "0 events over 250 ms" when every event took over 400 ms (9.11 again) | cluster/test_console.py: `test_name_the_latency_limit_of_the_run` |
 | `readers/export_drops_event_flags` | The export's `events/flags` lacks `trigger_record_lost`, which its `outcomes/flags` has | cluster/test_rate_recipe.py: `test_flag_blocks_and_events_that_lost_their_trigger_types` |
 | `readers/lost_trigger_types_leave_good_blocks` | The loss of the trigger's disk lowers the rate of a path that depends on the trigger type, in a good block | cluster/test_rate_recipe.py: `test_flag_blocks_and_events_that_lost_their_trigger_types` |
@@ -245,30 +242,22 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `receipts/open_run_hides_uncopied_trigger_record` | No alarm shows that a new disk lacks the trigger record of the open run | cluster/test_trigger_record.py: `test_report_uncopied_blocks_of_the_open_run` |
 | `receipts/removed_files_option_excuses_rollback` | `--allow-removed-files` retires a run after the rollback of one of two destinations | cluster/test_retirement_gaps.py: `test_retire_no_run_after_a_rollback_of_one_destination` |
 | `receipts/unsummarized_run_hides_all_runs` | A ledger file that is lost before its run has a summary makes every list of runs fail | cluster/test_transfer.py: `test_list_the_other_runs_if_one_has_lost_a_ledger_file_before_its_summary` |
-| `records/etcd_supervisor_writes_to_foreign_disk` | A running etcd supervisor writes its log to another cluster's disk, which blocks that cluster's start | cluster/test_etcd_mounts.py: `test_exit_after_mount_of_another_disk_under_supervisor` |
 | `records/rolling_domain_change_disconnects_filters` | A change of `failure_domain`, one node at a time, makes the manager disconnect every filter | cluster/test_storage.py: `test_join_domains_by_rolling_restart` |
 | `remounts/create_retries_block_down` | Retries of a slowly failing `create` make `talvik down` wait 40 s and fail | cluster/test_create_errors.py: `test_stop_during_retry_of_create` |
 | `remounts/failed_create_uses_restart_budget` | A failed `create` after the last allowed restart leaves the node down | cluster/test_create_errors.py: `test_retry_create_with_exhausted_restart_budget` |
-| `remounts/interrupted_cold_start_forks_ledger` | A member that dies during a cold start keeps old mounts, and its old log wins | cluster/test_etcd_mounts.py: `test_wait_after_interrupted_cold_start`, `test_wait_after_mount_under_running_member`, `test_record_member_without_mount_in_log_without_mounts_keys` |
-| `remounts/mount_under_running_member_forks_ledger` | A disk that is mounted under a running etcd supervisor covers its log unnoticed | cluster/test_etcd_mounts.py: `test_wait_after_interrupted_cold_start`, `test_wait_after_mount_under_running_member`, `test_record_member_without_mount_in_log_without_mounts_keys` |
-| `remounts/restored_log_forgets_mounts` | After `restore-log`, a member without its mount gets no record, and an old log wins | cluster/test_etcd_mounts.py: `test_wait_after_interrupted_cold_start`, `test_wait_after_mount_under_running_member`, `test_record_member_without_mount_in_log_without_mounts_keys` |
-| `remounts/trigger_starts_in_mount_point` | A trigger that starts without its disk raises no alarm, and its own advice loses a block | cluster/test_mounts.py: `test_fire_no_trigger_after_a_start_in_a_mount_point` |
+| `remounts/trigger_starts_in_mount_point` | A trigger that starts without its disk raises no alarm, and its own advice loses a block | cluster/test_disks.py: `test_continue_a_run_once_the_trigger_has_a_disk` |
+| `remounts/two_returned_mounts_block_cold_start` | A cold start with all disks waits after two members have run in their mount points | cluster/test_etcd_disks.py: `test_start_after_two_mounts_have_returned` |
 | `reports/hung_log_disk_blocks_start` | A node does not start while the disk of its log hangs | cluster/test_logging.py: `test_node_starts_while_its_log_cannot_be_opened` |
 | `reports/incomplete_alert_missed` | `TalvikIncompleteEvents` does not fire for events that are lost together with the active manager | cluster/test_metrics.py: `test_incomplete_alert_follows_the_count_through_a_failover` |
 | `reports/isolated_manager_log_gap` | `talvik log` has no entry for an outage of the managers' network | cluster/test_shift_history.py: `test_log_shows_an_outage_of_the_managers_network`; unit/control/monitoring_test.cpp: `record_outage_of_manager_that_hears_no_node`; unit/control/diagnosis_test.cpp: `blame_no_other_node_while_manager_is_cut_off` |
 | `reports/log_order_follows_wall_clock` | After a failover to a manager with an earlier clock, `talvik log` reorders commands | cluster/test_shift_history.py: `test_log_keeps_its_order_after_a_failover_to_an_earlier_clock`; unit/control/diagnosis_test.cpp: `keep_samples_in_order_when_clock_changes` |
 | `results/recipe_fails_on_lost_events` | The documented recipe raises an exception if one block has lost events | cluster/test_good_blocks.py: `test_read_only_the_good_blocks_in_the_recipe` |
-| `retirement/remount_during_run` | After an unmount and remount, a settled node lacks trigger files | unit/audit/data_server_test.cpp: `deny_no_file_while_the_disk_is_unmounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted` |
-| `retirement/retirement_trusts_unmounted_disk` | Retirement takes an unmounted disk for proof of loss, and deletes the only trigger file (rest of 5.5) | unit/audit/data_server_test.cpp: `deny_no_file_while_the_disk_is_unmounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted` |
+| `revocations/full_member_blocks_other_rejoins` | An etcd member with a full disk keeps healthy members from rejoining | cluster/test_etcd_disks.py: `test_rejoin_beside_a_member_whose_etcd_cannot_start` |
 | `runbooks/failed_create_stops_node_unit` | A source's `create` fails at boot, and `talvik-node@` leaves the readout down | cluster/test_bad_input.py: `test_restart_node_unit_after_failed_create` |
-| `runbooks/missing_mounts_accept_old_log` | Two hosts that start before their mounts let an old log fork the ledger | cluster/test_mounts.py: `test_start_no_etcd_member_in_an_empty_mount_point`, `test_count_empty_mount_points_as_absent_at_a_cold_start`, `test_restore_no_log_from_an_empty_mount_point`, `test_restore_no_log_before_an_unlisted_mount` |
-| `runbooks/restore_log_trusts_empty_mount_point` | `restore-log` takes a missing mount for an empty archive, and forks the ledger | cluster/test_mounts.py: `test_start_no_etcd_member_in_an_empty_mount_point`, `test_count_empty_mount_points_as_absent_at_a_cold_start`, `test_restore_no_log_from_an_empty_mount_point`, `test_restore_no_log_before_an_unlisted_mount` |
+| `runbooks/restore_log_trusts_empty_mount_point` | `restore-log` takes a missing mount for an empty archive, and forks the ledger | cluster/test_log_restoration.py: `test_require_storage_node_whose_directory_is_absent_or_empty`; cluster/test_disks.py: `test_restore_the_log_only_between_current_disks` |
 | `runbooks/restored_hardware_run_continues` | `restore-log` does not close a run with trigger hardware, which then loses every event or hangs | cluster/test_log_restoration.py: `test_close_hardware_run_whose_last_commits_are_lost` |
 | `runbooks/returned_trigger_disk_is_not_copied` | A trigger disk that returns is not copied, so the documented replacement loses the earlier runs' records | cluster/test_trigger_record.py: `test_copy_the_record_of_a_trigger_disk_that_returns` |
 | `runbooks/trigger_copies_fill_reserved_space` | After an upgrade, copies of the trigger record fill the reserved space, and no node archives the ledger | cluster/test_trigger_record.py: `test_keep_copies_out_of_the_space_for_the_ledger` |
-| `runbooks/unlisted_mounts_accept_old_log` | Two etcd hosts that start before unlisted mounts let an old log fork the ledger | cluster/test_etcd_mounts.py: `test_wait_for_unmounted_log` |
-| `seeding/damaged_log_after_interrupted_cold_start` | After an interrupted cold start, an old log wins if the other voter's log is damaged | cluster/test_etcd_mounts.py: `test_wait_after_two_interrupted_cold_starts`, `test_wait_with_new_disk_after_interrupted_cold_start`, `test_start_after_replacing_the_disk_that_failed_a_cold_start`, `test_start_after_crash_of_seed_member`; cluster/test_mounts.py: `test_name_the_mount_for_which_a_cold_start_waits` |
-| `seeding/replaced_disk_blocks_cold_start` | Replacing a disk that was full at a cold start blocks every later cold start | cluster/test_etcd_mounts.py: `test_wait_after_two_interrupted_cold_starts`, `test_wait_with_new_disk_after_interrupted_cold_start`, `test_start_after_replacing_the_disk_that_failed_a_cold_start`, `test_start_after_crash_of_seed_member`; cluster/test_mounts.py: `test_name_the_mount_for_which_a_cold_start_waits` |
 | `selections/overwritten_dependency_changes_verdicts` | `cp` over a selection's dependency changes the verdicts of the open run, and the ledger names the old build | cluster/test_selection_dependencies.py: `test_give_no_verdict_from_dependency_overwritten_without_truncation`, `test_give_no_verdict_from_overwritten_dependency` |
 | `supervision/election_timeout_resets_early` | `timeout_level` returns to 0 after 2 s of fast writes, where the manual says about 10 s | cluster/test_etcd.py: `test_reset_election_timeout_without_a_cold_start_once_writes_are_fast` |
 | `supervision/failed_create_disables_service_restart` | A source's `create` fails once at boot, and `talvik.service` leaves the whole host down | cluster/test_bad_input.py: `test_let_service_restart_if_device_of_source_is_not_ready` |
@@ -290,7 +279,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `transfer/transfer_drops_run_that_is_retired_meanwhile` | A transfer exits with 0 after writing a part of a run that another transfer retires | cluster/test_transfer_completeness.py: `test_fail_for_a_run_that_another_transfer_retires` |
 | `transfer/transfer_trusts_stale_archive` | A transfer reports success when only a node with an old archive answers | cluster/test_transfer_completeness.py: `test_trust_no_single_archive_without_a_manager` |
 | `transfer/transfer_writes_into_empty_mount_point` | A running transfer writes into the mount point of a volume that was unmounted | cluster/test_transfer_recovery.py: `test_write_nothing_into_the_mount_point` |
-| `volumes/state_directory_hides_missing_mount` | In the mount namespace of the packaged units, an empty mount point confirms a loss | cluster/test_mounts.py: `test_confirm_no_loss_in_a_mount_point_bound_onto_itself` |
 | `votes/replay_ignores_selection_table` | `replay --set selection=TABLE` ignores its parameters and reports no difference (fb614e7e) | cluster/test_replay.py: `test_override_the_parameters_of_a_configured_menu` |
 | `votes/replay_refuses_configured_parameter` | `replay --set` refuses an array element that `ctl configure` added (fb614e7e is incomplete) | cluster/test_replay.py: `test_override_the_parameters_of_a_configured_menu` |
 | `votes/touched_dependency_stops_farm` | `touch` on a dependency restarts every selection worker at once (e0382adc) | cluster/test_selection_dependencies.py: `test_keep_workers_if_dependency_is_touched` |
@@ -392,12 +380,10 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `operations/damaged_first_block_hides_missing_files` | One flipped bit in `run.json` makes the audit and the retirement skip missing stream files | unit/audit/block_transfer_test.cpp: `audit_the_blocks_that_a_damaged_first_block_would_hide` |
 | `operations/transfer_overwrites_blocks_after_restore` | After a restore from a backup, `talvik transfer` overwrites the only copies of pruned events | unit/audit/block_transfer_test.cpp: `change_no_file_of_another_history_of_the_run`, `keep_a_replaced_file_whose_contents_are_unknown` |
 | `procedures/unprivileged_prune_to_volatile_overlay` | For the service user, an overlay on tmpfs passes as durable if only root can reach its upper directory (rest of 5.7) | unit/audit/mount_table_test.cpp: `follow_an_overlay_to_an_upper_directory_without_access` |
-| `pruning/late_disks_confirm_loss` | `--allow-lost-events` believes nodes that started before their disks were mounted | unit/audit/data_server_test.cpp: `deny_no_file_after_a_start_on_an_empty_mount_point` |
 | `receipts/stale_ledger_excuses_missing_blocks` | A pass retires a run although a block that it has just pruned is at no destination | unit/audit/transfer_test.cpp: `excuse_no_gap_whose_receipt_is_later_than_the_ledger_snapshot` |
 | `records/postponed_mask_unmasks_source` | A `ctl mask` command unmasks a source that is masked without an end | unit/manager/mask_schedule_test.cpp: `postpone_no_begun_mask_whose_unmask_was_cancelled` |
 | `records/repeated_schedule_keeps_automatic_mask` | Repeating a scheduled mask makes an automatic mask permanent | unit/manager/mask_schedule_test.cpp: `keep_mask_automatic_if_its_schedule_is_repeated` |
 | `requests/brief_read_errors_fill_disk` | Read errors for 4 s make the scrub store intact files twice, until the disk is full | unit/storage/disk_fault_test.cpp: `quarantine_nothing_while_the_whole_disk_is_unreadable`, `remove_intact_quarantined_file_once_its_batches_are_published` |
-| `requests/mounted_foreign_disk_is_overwritten` | A running storage node takes another cluster's disk for its own, and overwrites its ledger | unit/storage/disk_monitor_test.cpp: `write_nothing_to_another_disk_without_a_probe_file`; unit/audit/data_server_test.cpp: `deny_no_file_while_the_disk_is_unmounted` |
 | `requests/unreadable_ledger_at_start_is_lost` | Read errors for 5 s at a storage node's start quarantine its whole intact ledger for good | unit/storage/disk_fault_test.cpp: `restore_last_copy_of_ledger_that_reads_again` |
 | `results/audit_during_retirement_reports_loss` | An audit reports a damaged trigger record while the run is being retired | unit/audit/changing_cluster_test.cpp: `report_no_damage_of_a_run_that_is_retired_meanwhile`, `refuse_a_requested_run_that_is_retired_meanwhile` |
 | `results/masked_empty_blocks_are_good` | Empty blocks are good although a needed source is masked, and the rate is too low | unit/audit/transfer_test.cpp: `judge_an_empty_block_by_the_last_one_with_events` |
@@ -405,7 +391,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `results/open_run_lists_unread_blocks` | A reader of an open run lists good blocks whose events it silently omits | unit/audit/changing_cluster_test.cpp: `read_every_event_of_the_listed_blocks_of_an_open_run` |
 | `results/reader_skips_returned_node` | A reader with `--config` still fails when storage nodes are absent one after the other | unit/audit/changing_cluster_test.cpp: `ask_a_node_again_before_a_ledger_file_counts_as_lost` |
 | `results/retirement_marks_trigger_records_lost` | A reader that is open during a retirement says that every trigger record was lost | unit/audit/changing_cluster_test.cpp: `give_no_outcome_rows_without_times_after_a_retirement` |
-| `retirement/late_mount_hides_copies` | A disk that is mounted after its node has started hides copies, and the status stays healthy | unit/storage/disk_monitor_test.cpp: `fail_while_the_directory_shows_the_disk_of_another_process` |
 | `retirement/retirement_keeps_placeholder` | Retirement keeps a placeholder at the destination, and deletes the only trigger times (rest of 5.5) | unit/audit/transfer_test.cpp: `prefer_an_original_trigger_file_to_a_placeholder` |
 | `stamps/health_poll_repeats_start` | The example trigger plug-in can repeat START all run, so a power loss restarts the hardware | unit/trigger/udp_trigger_test.cpp: `RepeatNoStartAfterHealthPollReadsAcknowledgement` |
 | `volumes/restart_fills_reserved_space` | A storage node that restarts below its reserve fills the disk with a temporary ledger file, and archives nothing | unit/storage/storage_node_test.cpp: `archive_after_restart_without_space_for_second_ledger_file` |
@@ -415,19 +400,39 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | Script | The bug | Test, under `tests/` |
 |---|---|---|
 | `analysis/retired_filters_restore_old_menu` | Retired filters that still run form a majority, and a stale manager reverts an edited selection | cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
+| `archives/foreign_disk_under_running_trigger` | A running trigger node serves and deletes the disk of another cluster | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `automasks/stale_standby_drops_prescale` | A stale standby replaces the menu after the filters alone have got another plug-in directory | cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `connectors/prescale_lost_after_edited_restart` | A confirmed `ctl prescale` is not inherited if `[selection]` was edited earlier in the same run | unit/manager/menu_controller_test.cpp: `inherit_prescale_that_follows_an_apply_but_not_a_configure`, `inherit_prescale_that_a_manager_with_a_stale_file_has_set`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `counters/restart_in_dispute_omits_events` | A restart of the trigger node during a dispute leaves fired events without an outcome | simulation/evidence_race_test.cpp: `MarkDisputedCountAfterRestart`. Rule: fragments that disagree create no event, and the count is marked |
 | `deletion/edit_during_upgrade_is_ignored` | An edit of the plug-in's directory during the upgrade is ignored | unit/manager/menu_controller_test.cpp: `notice_an_edit_of_the_directory_during_an_upgrade`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `deletion/edited_directory_keeps_prescale` | An edit of the plug-in's directory does not replace the prescale of an earlier command | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `deletion/returning_filters_drop_configured_menu` | REGRESSION: filters that return after `ctl configure` make the next run drop the confirmed menu | cluster/test_menu_agreement.py: `test_ignore_library_in_the_cluster_file_of_a_filter`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
+| `edits/alternating_missing_mounts_fork_ledger` | One missing mount at each of two starts loses a committed command and forks the ledger | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `edits/damaged_mounts_key_blocks_cold_start` | A flipped bit in the name of the key `mounts/N` makes a whole log unreadable | cluster/test_etcd_disks.py: `test_wait_while_replaced_disks_cover_the_log`. Rule: etcd has no keys for mounts. The test damages the table of disks |
 | `edits/rolling_second_edit_keeps_prescale` | A prescale survives a later edit of the plug-in's directory if the filters restart one at a time | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
+| `generations/new_disk_after_interrupted_cold_start` | After an interrupted cold start, a new disk lets the old log on a returned mount win | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `generations/power_loss_counts_earlier_records_twice` | After a power loss, misnumbered fragments of recorded triggers add events if the last trigger has no fragment | simulation/power_loss_race_test.cpp: `DecideRecordedTriggersAndMarkTheCount`. Rule: fragments that disagree create no event, and the count is marked |
 | `generations/restart_after_power_loss_counts_records_twice` | A trigger node that restarts after a power loss counts recorded triggers again | simulation/power_loss_race_test.cpp: `DecideRecordedTriggersAndMarkTheCount`. Rule: fragments that disagree create no event, and the count is marked |
+| `generations/second_interrupted_cold_start_forks_ledger` | A second interrupted cold start hides the generation that the old disks lack | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `generations/unmount_under_supervisors_revives_old_log` | A running supervisor starts etcd in the mount point of its recorded volume | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `identity/edit_ignored_with_host_directories` | REGRESSION: an edit of `[selection]` is ignored if hosts keep the same cluster file in different directories | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `identity/relative_plugin_keeps_old_release` | A restart keeps the old release if a relative `selection.plugin` goes through a symbolic link | cluster/test_selection_dependencies.py: `test_run_the_release_of_the_latest_configure_or_edit`, `test_exclude_filter_with_another_dependency_until_it_is_applied`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
+| `ledgers/trigger_writes_into_empty_mount_point` | The trigger writes its record into the empty mount point of its disk, and loses blocks when the disk returns | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `mounts/copier_writes_to_foreign_disk` | A running storage node still writes trigger files to another cluster's disk | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `prescales/repeated_edit_keeps_prescale` | An edit that was reverted and is made again inherits a prescale that came before it | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `prescales/second_edit_keeps_prescale` | A prescale survives a later edit of the plug-in's directory if another manager becomes active | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
+| `pruning/unmounted_disks_confirm_loss` | `--allow-lost-events --prune` deletes intact events of disks that are unmounted under their nodes | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `records/etcd_supervisor_writes_to_foreign_disk` | A running etcd supervisor writes its log to another cluster's disk, which blocks that cluster's start | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `remounts/interrupted_cold_start_forks_ledger` | A member that dies during a cold start keeps old mounts, and its old log wins | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `remounts/mount_under_running_member_forks_ledger` | A disk that is mounted under a running etcd supervisor covers its log unnoticed | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `remounts/restored_log_forgets_mounts` | After `restore-log`, a member without its mount gets no record, and an old log wins | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `requests/mounted_foreign_disk_is_overwritten` | A running storage node takes another cluster's disk for its own, and overwrites its ledger | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `retirement/late_mount_hides_copies` | A disk that is mounted after its node has started hides copies, and the status stays healthy | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `retirement/remount_during_run` | After an unmount and remount, a settled node lacks trigger files | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `retirement/retirement_trusts_unmounted_disk` | Retirement takes an unmounted disk for proof of loss, and deletes the only trigger file (rest of 5.5) | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `runbooks/missing_mounts_accept_old_log` | Two hosts that start before their mounts let an old log fork the ledger | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `runbooks/unlisted_mounts_accept_old_log` | Two etcd hosts that start before unlisted mounts let an old log fork the ledger | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `seeding/damaged_log_after_interrupted_cold_start` | After an interrupted cold start, an old log wins if the other voter's log is damaged | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `selections/failover_drops_configured_menu` | A failover drops a configured menu if hosts keep the cluster file in different directories | cluster/test_menu_agreement.py: `test_ignore_library_in_the_cluster_file_of_a_filter`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `selections/reverted_edit_revives_configured_menu` | Reverting an edit of `[selection]` brings back an earlier `configure` menu | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `selections/stale_filter_hides_rollback` | One filter that missed an upgrade makes a later rollback of the plug-in's directory ineffective (4.2 again) | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
