@@ -89,6 +89,7 @@ def test_move_unlisted_aggregators_at_a_reload(cluster):
     hosts[f"{network}.2"].append("storage:2")
     hosts[f"{network}.4"] = ["filter:4-7"]
     write_file(8, 3)
+    cluster.format("storage:2")
     reloads = [cluster.spawn("reload", cluster.config_path, "--host", address) for address in hosts]
     assert [reload.wait(TIMEOUT_SECONDS) for reload in reloads] == [0, 0, 0]
     cluster.wait_for_status(lambda status: not status["alarms"])
