@@ -72,6 +72,9 @@ void ClusterDriver::wait_for_cluster() {
   bool is_ready = false;
   bool is_menu_checked = false;
   const auto is_started = [&](const ClusterStatus& status) {
+    for (const auto& [node, reason] : status.absent_disks) {
+      if (node == kTriggerId && !deployment_.is_service) throw InputError("trigger:0: " + reason);
+    }
     if (is_waiting_for_undrain(status)) return has_all_reports(status);
     if (is_taking_data(status)) return is_ready = true;
     if (is_run_in_progress(status)) {

@@ -306,7 +306,7 @@ void Supervisor::advance_reload() {
   if (is_blocked) {
     result.message = fmt::format(
         "reloaded, and the events of {} are on two other nodes, but its disk has failed or is not "
-        "mounted, and may have a trigger file that they lack; mount that disk or an empty one, "
+        "mounted, and may have a trigger file that they lack; mount that disk or format a new one, "
         "and restart the node",
         format_node_list({retiring_nodes_.begin(), retiring_nodes_.end()}));
   } else if (!reason.empty()) {

@@ -196,6 +196,7 @@ def restore_log(directory):
     etcd_directories = sorted(data.glob("etcd-*"))
     for path in etcd_directories:
         shutil.rmtree(path)
+    subprocess.run([TALVIK, "format", "etcd", "--data", data], check=True, capture_output=True)
     result = subprocess.run([TALVIK, "restore-log", data, "--to", *etcd_directories], text=True,
                             capture_output=True)
     archived_count = max(len(summarize_storage(path)["ledger"]) for path in data.glob("storage-*"))

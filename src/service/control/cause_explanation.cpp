@@ -114,8 +114,7 @@ Explanation explain_cause(const ClusterStatus& status, BusyCause cause) {
       if (trigger.disk_error.empty())
         return {name + " cannot sync its record fast enough", "Check its disk."};
       return {name + " cannot write its record: " + trigger.disk_error,
-              "Free space on its disk, or replace the disk. If its log names a missing mount, "
-              "mount the disk and restart the node."};
+              "Free space on its disk, or replace the disk."};
     case BusyCause::kHardware:
       return {trigger.device_error.empty()
                   ? "the trigger hardware is busy by itself, although the readouts have room"
