@@ -177,6 +177,22 @@ void bind_readers(py::module_& module) {
             return shared.reader->read_event();
           },
           ReleaseGil());
+  py::class_<RawFragment>(module, "RawFragment")
+      .def_readonly("source", &RawFragment::source)
+      .def_readonly("event", &RawFragment::event)
+      .def_readonly("trigger_time_ns", &RawFragment::trigger_time_ns)
+      .def_readonly("has_valid_checksum", &RawFragment::has_valid_checksum)
+      .def_property_readonly("payload", [](const RawFragment& fragment) {
+        return create_array<uint8_t>({fragment.payload, fragment.memory});
+      });
+  py::class_<SharedReader<RawFragmentReader>>(module, "RawFragmentReader")
+      .def(
+          "read_fragment",
+          [](SharedReader<RawFragmentReader>& shared) {
+            const std::lock_guard lock(shared.mutex);
+            return shared.reader->read_fragment();
+          },
+          ReleaseGil());
   py::class_<SharedReader<OutcomeReader>>(module, "OutcomeReader").def("read_rows", &read_rows);
 }
 
@@ -210,6 +226,10 @@ void bind_run(py::module_& module) {
               const std::optional<std::string>& stream) {
              return std::make_unique<SharedReader<EventReader>>(
                  run.open_events({first_event, end_event}, stream));
+           })
+      .def("open_raw_fragments",
+           [](const RunReader& run) {
+             return std::make_unique<SharedReader<RawFragmentReader>>(run.open_raw_fragments());
            })
       .def("open_outcomes", [](const RunReader& run, uint64_t first_event, uint64_t end_event) {
         return std::make_unique<SharedReader<OutcomeReader>>(

@@ -176,6 +176,25 @@ class OutcomeReader {
   virtual OutcomeColumns read_rows(size_t max_row_count) = 0;
 };
 
+/// A fragment that is in no event, as its front end sent it.
+struct RawFragment {
+  uint16_t source = 0;
+  uint64_t event = 0;  ///< By the front end's counter, which may be wrong.
+  int64_t trigger_time_ns = 0;
+  bool has_valid_checksum = false;     ///< The one that its source computed.
+  std::span<const uint8_t> payload;    ///< 8-byte aligned.
+  std::shared_ptr<const void> memory;  ///< Holds `payload`.
+};
+
+/// Yields the raw fragments of a run, ordered by source. Not thread-safe.
+class RawFragmentReader {
+ public:
+  virtual ~RawFragmentReader() = default;
+  /// Returns `std::nullopt` at the end. After an exception for fragments that it cannot read, the
+  /// next call continues behind them.
+  virtual std::optional<RawFragment> read_fragment() = 0;
+};
+
 /// One run, as of the time of construction. Its readers may outlive it. Thread-safe.
 class RunReader {
  public:
@@ -208,6 +227,8 @@ class RunReader {
   std::unique_ptr<EventReader> open_events(EventSpan span = {},
                                            const std::optional<std::string>& stream = {}) const;
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span = {}) const;
+  /// At a destination, the transfer of the run must be complete.
+  std::unique_ptr<RawFragmentReader> open_raw_fragments() const;
 
   struct State;
 

@@ -14,12 +14,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._reader import EventReader, InputError, RunReader, StoredEvent, list_runs
+from ._reader import EventReader, InputError, RawFragment, RunReader, StoredEvent, list_runs
 from .live import LiveEvent, Subscription, subscribe
 from .outcome import Outcome
 
 __all__ = ["Event", "EventIterator", "Flag", "InputError", "LiveEvent", "Outcome", "QualityFlag",
-           "Run", "Subscription", "list_runs", "subscribe"]
+           "RawFragment", "Run", "Subscription", "list_runs", "subscribe"]
 
 _UINT64_MAX = 2**64 - 1
 
@@ -142,6 +142,11 @@ class Run:
         "incomplete" or "untagged".
         """
         return EventIterator(self._reader.open_events(first_event, end_event, stream), self._reader)
+
+    def read_raw_fragments(self) -> Iterator[RawFragment]:
+        """Yields the fragments that are in no event, ordered by source. After a RuntimeError for
+        unreadable ones, it continues behind them."""
+        return iter(self._reader.open_raw_fragments().read_fragment, None)
 
     def load_outcomes(self, *, first_event: int = 0, end_event: int = _UINT64_MAX) -> Columns:
         """Returns one array per column, with one row for each event, rejected ones too."""

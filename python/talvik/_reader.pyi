@@ -28,6 +28,18 @@ class EventReader:
     def read_event(self) -> StoredEvent | None: ...
 
 
+class RawFragment:
+    source: int
+    event: int
+    trigger_time_ns: int
+    has_valid_checksum: bool
+    payload: NDArray[np.uint8]
+
+
+class RawFragmentReader:
+    def read_fragment(self) -> RawFragment | None: ...
+
+
 class OutcomeReader:
     def read_rows(self, max_row_count: int, /) -> dict[str, NDArray[Any]]: ...
 
@@ -55,6 +67,7 @@ class RunReader:
     def read_conditions(self) -> dict[int, list[str]]: ...
     def open_events(self, first: int, end: int, stream: str | None, /) -> EventReader: ...
     def open_outcomes(self, first: int, end: int, /) -> OutcomeReader: ...
+    def open_raw_fragments(self) -> RawFragmentReader: ...
 
     def read_luminosity_blocks(
         self, max_dead_time: float, max_missing: float, max_errors: float, max_uncertainty: float,

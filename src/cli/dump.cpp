@@ -8,6 +8,7 @@ struct Arguments {
   RunOptions run;
   DumpOptions dump;
   std::optional<EventNumber> event;
+  bool is_raw = false;
 };
 
 int print_events(Arguments arguments) {
@@ -16,6 +17,10 @@ int print_events(Arguments arguments) {
     arguments.dump.list_fragments = true;
   }
   const RunReader run = arguments.run.open_run();
+  if (arguments.is_raw) {
+    dump_raw_fragments(run, arguments.dump, stdout);
+    return 0;
+  }
   if (dump_events(run, arguments.dump, stdout) > 0 || !arguments.event) return 0;
   // With the outcomes, the reader has thrown for an event that is kept or undecided.
   throw InputError(fmt::format("run={} event={} {}", run.get_info().run, *arguments.event,
@@ -32,6 +37,8 @@ SubcommandAction define_dump(CLI::App& parser) {
   parser.add_option("--event", arguments->event, "Only this event, with its fragments")
       ->check(CLI::NonNegativeNumber)
       ->excludes("--first-event", "--end-event", "--stream");
+  parser.add_flag("--raw", arguments->is_raw, "Print the fragments that are in no event instead")
+      ->excludes("--event", "--first-event", "--end-event", "--stream");
   parser.add_option("--count", dump.max_event_count, "Stop after this many events")
       ->check(CLI::NonNegativeNumber);
   parser.add_flag("--fragments", dump.list_fragments, "List the fragments of each event");

@@ -39,6 +39,10 @@ struct BatchHeader {
 };
 static_assert(sizeof(BatchHeader) == 48);
 
+/// A batch from this `first_event` on holds raw fragments and no event; see format/raw_fragments.h.
+inline constexpr EventNumber kFirstRawEvent = uint64_t{1} << 63;
+constexpr bool is_raw_batch(EventNumber first_event) { return first_event >= kFirstRawEvent; }
+
 struct BatchKey {
   RunNumber run = 0;
   EventNumber first_event = 0;

@@ -36,6 +36,7 @@ class EntryValidator {
 
   void check_record(const auto& /*record*/) {}
   void check_record(const TriggerRestart& restart) { require_open_run(restart.run); }
+  void check_record(const RawBatch& batch) { require_open_run(batch.contents.run); }
   void check_record(const Resync& resync) { require_open_run(resync.run); }
 
   void check_record(const LedgerIdentity& identity) {

@@ -69,9 +69,25 @@ void apply_record(LedgerSummary& summary, const Relocation& relocation) {
   }
 }
 
+void apply_record(LedgerSummary& summary, const RawBatch& batch) {
+  RelocationSpan added{get_ledger_file_index(summary.position.sequence), batch.contents.run,
+                       batch.first_event, batch.first_event};
+  if (!summary.relocations.empty()) {
+    // It then overlaps the previous raw span, and joins it if that is of the same file.
+    const RelocationSpan& last = summary.relocations.back();
+    if (last.file_index == added.file_index && is_raw_batch(last.lowest_event)) {
+      added.lowest_event = std::min(added.lowest_event, last.highest_event);
+      added.highest_event = std::max(added.highest_event, last.lowest_event);
+    }
+  }
+  add_span(summary.relocations, added);
+}
+
 void apply_record(LedgerSummary& summary, const RunPrune& prune) {
   if (!summary.is_pruned(prune.run)) summary.pruned_runs.push_back(prune.run);
-  std::erase_if(summary.relocations, [&](const auto& span) { return span.run == prune.run; });
+  std::erase_if(summary.relocations, [&](const auto& span) {
+    return span.run == prune.run && !is_raw_batch(span.highest_event);
+  });
   std::erase_if(summary.retention.block_prunes, [&](const LuminosityBlockPrune& blocks) {
     return blocks.run == prune.run && !blocks.drops_raw_data;
   });
@@ -121,6 +137,7 @@ void apply_record(LedgerSummary& summary, const RunRetirement& retirement) {
   const RunNumber last_run = std::max(summary.retention.last_retired_run, retirement.run);
   summary.retention.last_retired_run = last_run;
   std::erase_if(summary.pruned_runs, [&](RunNumber run) { return run <= last_run; });
+  std::erase_if(summary.relocations, [&](const auto& span) { return span.run <= last_run; });
   std::erase_if(summary.retention.checkpoints,
                 [&](const auto& checkpoint) { return checkpoint.run <= last_run; });
 }

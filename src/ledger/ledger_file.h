@@ -25,7 +25,8 @@ struct StorageNodeSummary {
   TALVIK_FIELDS(down, incarnation, relocation_sequence)
 };
 
-/// File `file_index` relocates batches of `run` with a `first_event` in this inclusive range.
+/// File `file_index` relocates batches of `run` with a `first_event` in this inclusive range, or
+/// commits such raw batches.
 struct RelocationSpan {
   uint64_t file_index = 0;
   RunNumber run = 0;
@@ -44,7 +45,7 @@ struct LedgerSummary {
   std::vector<StorageNodeSummary>
       storage_nodes;  ///< By node index, as far as the ledger names any.
   std::vector<RunNumber> pruned_runs;
-  std::vector<RelocationSpan> relocations;  ///< In file order, without pruned runs.
+  std::vector<RelocationSpan> relocations;  ///< In file order. A pruned run keeps its raw ones.
   Retention retention;  ///< Files omit it while it is empty, as they did before ledger version 3.
   DestinationTable destinations;  ///< Likewise, before version 4.
   LedgerId ledger_id = 0;         ///< Likewise, before version 5.

@@ -168,6 +168,7 @@ class LedgerIndexBuilder {
  private:
   void add_record(const BlockOutcome& outcome);
   void add_record(const RejectedEvents& rejected);
+  void add_record(const RawBatch& /*batch*/) {}
   void add_record(const RunStart& start);
   void add_record(const RunStateChange& change);
   void add_record(const StateChangeTime& /*time*/) {}

@@ -132,6 +132,7 @@ struct LedgerState {
   void add_decided(std::span<const EventInterval> intervals);
   void apply(const BlockOutcome& outcome);
   void apply(const RejectedEvents& rejected);
+  void apply(const RawBatch& /*batch*/) {}
   void apply(const RunStart& start);
   void apply(const RunStateChange& change);
   void apply(const LuminosityBlock& block);

@@ -11,6 +11,22 @@ std::string_view get_run_state_name(RunState state) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+BlockOutcome create_outcome(const RawBatch& batch) {
+  return {.run = batch.contents.run,
+          .first_event = batch.first_event,
+          .event_count = 1,
+          .payload_bytes = batch.contents.size_bytes,
+          .batch_id = batch.batch_id,
+          .storage_nodes = batch.storage_nodes,
+          .kept = {KeptEvent{}}};
+}
+
+void for_each_batch(const LedgerRecord& record, const OutcomeFunction& function) {
+  const auto* outcome = std::get_if<BlockOutcome>(&record);
+  if (outcome != nullptr && !outcome->kept.empty()) function(*outcome);
+  if (const auto* batch = std::get_if<RawBatch>(&record)) function(create_outcome(*batch));
+}
+
 void for_each_outcome(const RejectedEvents& rejected, const OutcomeFunction& function) {
   const std::vector<RejectedRange> ranges = rejected.unpack_ranges();
   uint64_t remaining_count = 0;

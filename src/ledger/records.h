@@ -9,6 +9,7 @@
 #include "ledger/destinations.h"
 #include "ledger/menu.h"
 #include "ledger/notice.h"
+#include "ledger/raw_batch.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
 #include "ledger/source_failure.h"
@@ -263,15 +264,14 @@ struct NodeDisk {
 };
 
 /// The index of an alternative is its stored tag: add new ones at the end.
-using LedgerRecord =
-    std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
-                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
-                 TriggerReservation, TriggerRestart, RejectedEvents, LuminosityBlockPrune,
-                 RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord, PrescaleChange,
-                 PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
-                 TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
-                 EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
-                 UnknownTypeCount, EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk>;
+using LedgerRecord = std::variant<
+    BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange, StorageChange,
+    Relocation, RunPrune, OperatorAction, FilterChange, TriggerReservation, TriggerRestart,
+    RejectedEvents, LuminosityBlockPrune, RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord,
+    PrescaleChange, PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
+    TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
+    StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge, UnknownTypeCount,
+    EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk, RawBatch>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the
@@ -279,6 +279,11 @@ using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 void for_each_outcome(const RejectedEvents& rejected, const OutcomeFunction& function);
 /// Calls `function` with each outcome that `record` holds, if any.
 void for_each_outcome(const LedgerRecord& record, const OutcomeFunction& function);
+
+/// Returns the outcome that describes how `batch` is stored. It decides no event.
+BlockOutcome create_outcome(const RawBatch& batch);
+/// Calls `function` with the outcome of the batch that `record` commits, if any.
+void for_each_batch(const LedgerRecord& record, const OutcomeFunction& function);
 
 /// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
 struct LedgerPosition {

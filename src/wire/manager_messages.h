@@ -39,11 +39,13 @@ struct ManagerStatus {
   std::optional<uint64_t> repair_reserve_bytes;
   /// Set only in a status for a storage node: the manager assigns the events from here on next.
   std::optional<EventNumber> assigned_end;
+  /// The run has no event from `decided_below` on, so the readouts save their further fragments.
+  bool is_count_final = false;
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, unneeded_sources,
                 serving_sources, probed_sources, writable_storage, bottleneck, last_retired_run,
                 fired_end, last_stamp, is_held_for_resync, trigger, ledger_id, repair_reserve_bytes,
-                assigned_end)
+                assigned_end, is_count_final)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

@@ -50,6 +50,10 @@ enum class MessageType : uint16_t {
   kEventSample,
   kSampleOffer,
   kSampleFetch,
+  kRawRequest = 75,
+  kRawWrite,
+  kRawReport,
+  kRawCommit,
   kPullProbe = 80,
   kPullEcho,
   kDatagramOffer,  // This and the next two are the transport's.

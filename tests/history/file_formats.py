@@ -92,7 +92,10 @@ LEDGER_RECORDS = [
     ("prescale_request", {"run": "I", "request_id": "Q",
                           "prescales": PRESCALE_CHANGE["prescales"]}),
     ("node_disk", {"role": "B", "index": "H", "disk_id": "Q"}),
+    ("raw_batch", {"run": "I", "source": "H", "fragment_count": "I", "size": "I", "hash": "Q",
+                   "first_event": "Q", "batch_id": "Q", "first_node": "H", "second_node": "H"}),
 ]
+FIRST_RAW_EVENT = 2**63
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
 TRIGGER_CHUNKS = {1: TRIGGER_CHUNK, 2: TRIGGER_CHUNK_2, 3: {**TRIGGER_CHUNK_2, **UNCERTAINTY},
@@ -333,7 +336,9 @@ def read_batch(data):
             f"bad batch header, first_event={first_event}")
     events = []
     offset = 48
-    for _ in range(stored_count):
+    if first_event >= FIRST_RAW_EVENT:
+        _, offset = read_fragments(data, offset + 32, run, first_event, 1, source_count)
+    for _ in range(stored_count if first_event < FIRST_RAW_EVENT else 0):
         event, offset = read_event(data, offset, run, source_count)
         events.append(event)
     require(offset == size, f"batch first_event={first_event} has trailing bytes")

@@ -233,6 +233,8 @@ class History:
             run.prescale_starts.append(record["first_event"])
         elif kind == "trigger_progress" and run:
             run.progress[record["block"]] = record
+        elif kind == "raw_batch":
+            self.holders[get_batch_key(record)] = [{record["first_node"], record["second_node"]}]
         elif kind == "relocation":
             self.add_relocation(record)
         elif kind == "trigger_restart" and run and record["is_record_lost"]:

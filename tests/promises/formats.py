@@ -140,6 +140,11 @@ RECORD_LAYOUTS = [
     ("storage_retirement", "H", "node"),
     ("prescale_request", "IQ", "run request_id"),
     ("node_disk", "BHQ", "role index disk_id"),
+    (
+        "raw_batch",
+        "IHIIQQQHH",
+        "run source fragment_count size hash first_event batch_id first_node second_node",
+    ),
 ]
 
 
@@ -392,8 +397,10 @@ def read_event_file(oracle, data):
         batch = decoder.read_fields(
             "I4sHHIQQQII", "checksum magic version sources run id size first events stored_count"
         )
-        events = [decode_event(oracle, decoder, run) for _ in range(batch.stored_count)]
-        actual = (batch.run, batch.first, batch.id, decoder.offset - offset)
+        is_raw = first_event >= 1 << 63  # Such a batch holds no event.
+        event_count = 0 if is_raw else batch.stored_count
+        events = [decode_event(oracle, decoder, run) for _ in range(event_count)]
+        actual = (batch.run, batch.first, batch.id, size if is_raw else decoder.offset - offset)
         if actual != (run, first_event, batch_id, size) or data[previous_end:offset].strip(b"\0"):
             raise FormatError(f"batch at offset {offset} differs from the index or follows data")
         previous_end = offset + size

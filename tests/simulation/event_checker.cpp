@@ -1,5 +1,6 @@
 #include "simulation/event_checker.h"
 
+#include "format/raw_fragments.h"
 #include "format/trigger_lineage.h"
 #include "plugin/trigger/schedule.h"
 
@@ -463,6 +464,7 @@ void EventChecker::check_record(const LedgerRecord& record) {
                    ++runs_.back().resync_count;
                    runs_.back().counter_origin = *resync.counter_origin;
                  },
+                 [this](const RawBatch& batch) { add_raw_batch(batch); },
                  [this](const TriggerRestart& restart) { check_restart(restart); },
                  [this](const UnknownTypeCount& count) {
                    runs_.back().unknown_type_counts[count.luminosity_block] += count.event_count;
@@ -663,7 +665,39 @@ void EventChecker::change_state(const RunStateChange& change) {
         "unbalanced: run={} stopped at event={} and omits event={}", change.run, end_event,
         run.first_event + index);
   }
-  if (hardware_ != nullptr) check_hardware_counters();
+  if (hardware_ == nullptr) return;
+  check_raw_tail();
+  check_hardware_counters();
+}
+
+void EventChecker::add_raw_batch(const RawBatch& batch) {
+  RunHistory& run = runs_.back();
+  const auto fragments = split_raw_fragments(raw_payloads_[batch.contents]);
+  simulator_.require(batch.contents.run == get_run() && run.state != RunState::kStopped &&
+                         !fragments.empty() && fragments.size() == batch.contents.fragment_count,
+                     "wrong raw batch: run={} source={}", batch.contents.run,
+                     batch.contents.source);
+  for (const FragmentHeader* fragment : fragments)
+    run.raw_fragments.emplace(fragment->source, fragment->trigger_time_ns);
+}
+
+// A fragment with the number of a counted event may be in that event instead.
+void EventChecker::check_raw_tail() {
+  const RunHistory& run = runs_.back();
+  for (EventNumber event = run.decided_below; event < run.first_event + run.events.size();
+       ++event) {
+    const EventHistory& history = get_event(get_run(), event);
+    for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+      const EventNumber number = event - hardware_->count_missed_triggers(source, get_run(), event);
+      simulator_.require(
+          !contains(history.holding_sources & ~get_excluded_sources(get_run(), event), source) ||
+              number < run.decided_below ||
+              hardware_->is_fragment_faulty(source, get_run(), event) ||
+              run.raw_fragments.contains({source, history.trigger_time_ns.value_or(-1)}),
+          "lost tail: run={} stopped without saving the fragment of source={} event={}", get_run(),
+          source, event);
+    }
+  }
 }
 
 SourceSet EventChecker::get_witnesses(RunNumber run, EventNumber event) {

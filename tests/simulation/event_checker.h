@@ -13,6 +13,7 @@
 #include "support/memory_disk.h"
 #include "wire/filter_messages.h"
 #include "wire/pull_messages.h"
+#include "wire/raw_messages.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
@@ -82,6 +83,8 @@ struct RunHistory {
   uint64_t trigger_incarnation = 0;
   std::vector<TriggerRestart> trigger_restarts;
   std::set<std::pair<uint32_t, std::string>> conditions;  ///< The recorded blocks and versions.
+  /// The source and the stamp of each fragment in a committed RawBatch.
+  std::set<std::pair<SourceId, int64_t>> raw_fragments;
 
   /// The run clock read 0 no earlier than this simulated time.
   Duration get_earliest_origin() const { return has_lost_start_time ? command_time : start_time; }
@@ -121,6 +124,9 @@ class EventChecker final : public WorkloadObserver {
   void check_context(RunNumber run, EventNumber event, uint16_t filter,
                      const EventContext& context) override;
   void observe_credit(SourceId source, const TriggerCredit& credit);
+  void observe_raw_write(const RawWrite& write, ByteView payload) {
+    raw_payloads_[write.contents].assign(payload.begin(), payload.end());
+  }
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_lost_start_time(RunNumber run) { runs_.at(run).has_lost_start_time = true; }
@@ -178,6 +184,8 @@ class EventChecker final : public WorkloadObserver {
   void check_selected_block(EventNumber event, uint32_t luminosity_block);
   void check_offered_count(const TriggerInterval& interval);
   bool may_omit_event(EventNumber event);
+  void add_raw_batch(const RawBatch& batch);
+  void check_raw_tail();
   void check_hardware_counters();
   void change_source(const SourceChange& change);
 
@@ -193,6 +201,7 @@ class EventChecker final : public WorkloadObserver {
   std::vector<Outage> down_outages_;
   std::vector<Outage> gaps_;
   std::vector<std::pair<SourceId, EventNumber>> unexplained_losses_;  // Of the open run.
+  std::map<RawContents, Bytes> raw_payloads_;
   EventHistory invalid_event_;
 };
 

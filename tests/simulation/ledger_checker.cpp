@@ -28,6 +28,8 @@ void LedgerChecker::check_message(const Message& message) {
     check_status(sender, *status);
   } else if (const auto assignment = message.decode_as<Assignment>()) {
     events_.check_assignment(*assignment);
+  } else if (const auto write = message.decode_as<RawWrite>()) {
+    events_.observe_raw_write(*write, message.payload);
   } else if (const auto credit = message.decode_as<TriggerCredit>()) {
     events_.observe_credit(sender, *credit);
     recovery_.observe_grant(*credit);

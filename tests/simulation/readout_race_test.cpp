@@ -1,6 +1,4 @@
 // The races of the readout's buffer. The checkers run in all of them.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/race_fixture.h"
 
 namespace talvik::simulation {
@@ -138,19 +136,25 @@ TEST_P(ReadoutRace, ResolveAnnouncedTriggersBeforeLateResync) {
   finish_test();
 }
 
-// Expected failure: X7 in journal/bugs/contradictions.md.
-TEST_P(ReadoutRace, UseFragmentThatIsReorderedBeyondGapTimeout) {
+// At any finite timeout, a late fragment and a lost one look alike.
+TEST_P(ReadoutRace, SaveFragmentRawThatIsReorderedBeyondGapTimeout) {
   start_cluster({}, {.fault_fraction = 0.2});
   wait_for_events(1000);
-  uint64_t lost_count = 0;
-  for (const BlockOutcome& outcome : get_outcomes()) {
+  const std::vector<BlockOutcome> outcomes = get_outcomes();
+  simulator.run_for(300ms);  // The late fragments of those events arrive.
+  const RunHistory& run = finish_test();
+  uint64_t late_count = 0;
+  for (const BlockOutcome& outcome : outcomes) {
     for (const MissingRange& range : outcome.missing) {
       const EventNumber event = outcome.first_event + range.first_index;
-      if (cluster->get_workload().get_fault(range.source, 1, event) == FragmentFault::kLate)
-        ++lost_count;
+      if (cluster->get_workload().get_fault(range.source, 1, event) != FragmentFault::kLate)
+        continue;
+      ++late_count;
+      EXPECT_TRUE(
+          run.raw_fragments.contains({range.source, *run.events.at(event).trigger_time_ns}));
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_GT(late_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, ReadoutRace, testing::Range<uint64_t>(1, 5));

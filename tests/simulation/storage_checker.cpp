@@ -70,13 +70,14 @@ void StorageChecker::check_acknowledgement(uint16_t node, const BatchKey& key,
 }
 
 void StorageChecker::check_record(const LedgerRecord& record) {
-  if (const auto* outcome = std::get_if<BlockOutcome>(&record); outcome && !outcome->kept.empty()) {
-    const BatchKey key{outcome->run, outcome->first_event, outcome->batch_id};
-    batches_[key] = {*outcome};
-    simulator_.require(outcome->storage_nodes[0] != outcome->storage_nodes[1],
+  for_each_batch(record, [this](const BlockOutcome& outcome) {
+    const BatchKey key{outcome.run, outcome.first_event, outcome.batch_id};
+    batches_[key] = {outcome};
+    simulator_.require(outcome.storage_nodes[0] != outcome.storage_nodes[1],
                        "one copy: first_event={} names one node twice", key.first_event);
-    for (const uint16_t node : outcome->storage_nodes) check_copy(key, node);
-  } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
+    for (const uint16_t node : outcome.storage_nodes) check_copy(key, node);
+  });
+  if (const auto* relocation = std::get_if<Relocation>(&record)) {
     ++relocation_count_;
     for (const BatchKey& key : relocation->batches) {
       if (is_pruned(key.run, key.first_event)) continue;
@@ -191,6 +192,7 @@ std::optional<std::string> StorageChecker::compare_batch(const BatchView& batch)
   const BlockOutcome& outcome =
       batches_.at({header.run, header.first_event, header.batch_id}).outcome;
   if (batch.events.size() != outcome.kept.size()) return "its event count differs";
+  if (is_raw_batch(header.first_event)) return std::nullopt;
   for (size_t position = 0; position < batch.events.size(); ++position) {
     const StoredEventView& event = batch.events[position];
     const KeptEvent& kept = outcome.kept[position];

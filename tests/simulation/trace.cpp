@@ -9,6 +9,7 @@
 #include "wire/manager_messages.h"
 #include "wire/menu_messages.h"
 #include "wire/pull_messages.h"
+#include "wire/raw_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
 
@@ -72,19 +73,18 @@ std::string describe_body(const Message& message) {
 std::string describe_message(const Message& message) {
   return fmt::format(
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
-      describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
-                    TriggerRecords, AnnouncementRequest, EvidenceRequest, FragmentEvidence,
-                    RunSummaryRequest, RunSummaryResponse, ReadoutStatus, FragmentRequest,
-                    FragmentResponse, PullProbe, PullEcho, FilterStatus, Assignment, Cancellation,
-                    OutcomeReport, ProgressReport, ReportEnd, CensusRequest, WitnessRequest,
-                    StartWitness, ManagerWait, CensusResult, Succession, ReadoutContacts,
-                    StandbyConnections, HeldBlock, SelectionRequest, SelectionStatus,
-                    DescriptionRequest, DescriptionResponse, MenuAnnouncement, BlockReturn,
-                    BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn, CreditPoll,
-                    CreditPollResult, WriteQueueHeartbeat, BatchWriteResult, StorageStatus,
-                    LedgerEntries, RelocationRequest, LedgerFileRequest, LedgerFileResponse,
-                    FetchRequest, FetchResponse, CopyRequest, CopyResponse, FilterExclusion>(
-          message));
+      describe_body<
+          ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus, TriggerRecords,
+          AnnouncementRequest, EvidenceRequest, FragmentEvidence, RunSummaryRequest,
+          RunSummaryResponse, ReadoutStatus, FragmentRequest, FragmentResponse, PullProbe, PullEcho,
+          FilterStatus, Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd,
+          CensusRequest, WitnessRequest, StartWitness, ManagerWait, CensusResult, Succession,
+          ReadoutContacts, StandbyConnections, HeldBlock, SelectionRequest, SelectionStatus,
+          DescriptionRequest, DescriptionResponse, MenuAnnouncement, BlockReturn, BatchWrite,
+          WriteCreditRequest, WriteCredit, WriteCreditReturn, CreditPoll, CreditPollResult,
+          WriteQueueHeartbeat, BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
+          LedgerFileRequest, LedgerFileResponse, RawRequest, RawWrite, RawReport, RawCommit,
+          FetchRequest, FetchResponse, CopyRequest, CopyResponse, FilterExclusion>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

@@ -17,6 +17,7 @@ struct Findings {
   uint64_t recomputed_rejected_count = 0;
   uint64_t transferred_event_count = 0;  ///< Summed over the destinations, like the bytes.
   uint64_t transferred_bytes = 0;
+  uint64_t raw_fragment_count = 0;  ///< According to the ledger.
 };
 
 /// The same ledger files in the archives of all storage nodes.

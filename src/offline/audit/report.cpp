@@ -6,6 +6,7 @@
 #include "offline/audit/storage_audit.h"
 #include "offline/audit/transfer_audit.h"
 #include "offline/query/statistics.h"
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/run_index_reader.h"
 #include "offline/reader/transferred/transferred_run.h"
 
@@ -334,7 +335,11 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   }
   triggers.read_remaining_chunks();
   if (outcome_audit) outcome_audit->finish_audit(outcomes.get_next_event());
-  if (storage_audit) storage_audit->finish_audit();
+  if (storage_audit) storage_audit->finish_audit(list_raw_batches(ledger_, number));
+  if (outcome_audit) {
+    for (const RawBatch& batch : list_distinct_raw_batches(ledger_, number))
+      findings_.raw_fragment_count += batch.contents.fragment_count;
+  }
   if (outcome_audit && !source_.only_run) {
     check_trigger_copies(source_, ledger_.get_summary(), number,
                          ledger_.find_trigger_origin(number), findings_);
@@ -354,6 +359,7 @@ json format_audit(const ReportParts& parts) {
           {"ledger_entries", parts.ledger_entry_count},
           {"verified_bytes", findings.verified_bytes},
           {"verified_events", findings.verified_event_count},
+          {"raw_fragments", findings.raw_fragment_count},
           {"transferred_events", findings.transferred_event_count},
           {"transferred_bytes", findings.transferred_bytes},
           {"recomputed_kept_verdicts", findings.recomputed_kept_count},

@@ -24,6 +24,7 @@ StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archive
       ledger_(ledger),
       run_(run.start.run),
       source_count_(run.start.source_count),
+      locator_(run),
       menus_(get_run_menu(run)),
       findings_(findings),
       window_first_event_(ledger.get_pruned_end(run.start.run)) {}
@@ -39,6 +40,16 @@ void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
   if (window_event_count_ >= kMaxWindowEvents || window_bytes_ >= kMaxWindowBytes) {
     check_window(block.get_end_event() - 1);
   }
+}
+
+void StorageAudit::finish_audit(std::vector<RawBatch> raw_batches) {
+  std::ranges::sort(raw_batches, {}, &RawBatch::first_event);
+  for (const RawBatch& batch : raw_batches) {
+    DecidedBlock block{create_outcome(batch)};
+    block.outcome.storage_nodes = locator_.get_holders(block.outcome);
+    add_block(block, std::array{TriggerTime{}});
+  }
+  check_window(UINT64_MAX);
 }
 
 void StorageAudit::check_window(EventNumber last_event) {
@@ -127,7 +138,7 @@ void StorageAudit::check_batch(const ExpectedBatch& batch) {
       add_error("has copies that differ");
     }
   }
-  if (stored == nullptr) return;
+  if (stored == nullptr || is_raw_batch(outcome.first_event)) return;
   if (stored->event_count != outcome.event_count || stored->events.size() != outcome.kept.size()) {
     add_error(fmt::format("stores {} of {} events, but the ledger keeps {} of {}",
                           stored->events.size(), stored->event_count, outcome.kept.size(),

@@ -15,8 +15,8 @@ class StorageAudit {
 
   /// Blocks must be added in event order. `times` has one element for each event of `block`.
   void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
-  /// Checks the last window, which extends to the highest event number.
-  void finish_audit() { check_window(UINT64_MAX); }
+  /// Checks `raw_batches` and the last window, which extends to the highest event number.
+  void finish_audit(std::vector<RawBatch> raw_batches);
 
  private:
   struct Copy {
@@ -40,6 +40,7 @@ class StorageAudit {
   const LedgerSummary& ledger_;
   RunNumber run_;
   uint16_t source_count_;
+  BatchLocator locator_;
   RunMenu menus_;
   Findings& findings_;
   EventNumber window_first_event_ = 0;

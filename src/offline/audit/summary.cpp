@@ -143,7 +143,13 @@ std::string format_audit(const json& audit) {
                         fmt::format("{} kept events, once in each of their streams ({:.3f} GB)",
                                     get_count(audit, "transferred_events"),
                                     get_number(audit, "transferred_bytes") / 1e9));
-  return format_line("Verified", checked) + transferred +
+  const uint64_t raw_count = audit.value("raw_fragments", uint64_t{0});
+  const std::string raw =
+      raw_count == 0
+          ? ""
+          : format_line("Raw", fmt::format("{} fragments are in no event; see talvik dump --raw",
+                                           raw_count));
+  return format_line("Verified", checked) + transferred + raw +
          format_messages(audit.at("warnings"), get_count(audit, "warning_count"), "warning") +
          format_messages(audit.at("errors"), error_count, "error") +
          format_line("Audit",

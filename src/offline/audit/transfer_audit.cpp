@@ -1,5 +1,6 @@
 #include "offline/audit/transfer_audit.h"
 
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/outcomes/kept_outcome_stream.h"
 
 namespace talvik {
@@ -213,6 +214,14 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
             "run={} luminosity_block={} was transferred without {} lost events", number, block,
             verified.lost_count);
       }
+    } catch (const std::runtime_error& error) {
+      findings.errors.add_error("{}", error.what());
+    }
+  }
+  if (!directory->read_block_count()) return;  // The raw fragments are transferred last.
+  for (const RawBatch& batch : list_distinct_raw_batches(ledger, number)) {
+    try {
+      findings.transferred_bytes += read_raw_file(*directory, batch).size();
     } catch (const std::runtime_error& error) {
       findings.errors.add_error("{}", error.what());
     }

@@ -34,7 +34,7 @@ void print_event(const RunReader& run, const StoredEvent& event, std::FILE* outp
 }
 
 void print_bytes(const std::string& label, ByteView bytes, size_t byte_count, std::FILE* output) {
-  fmt::print(output, "  {} size={} payload={:02x}{}\n", label, bytes.size(),
+  fmt::print(output, "{} size={} payload={:02x}{}\n", label, bytes.size(),
              fmt::join(bytes.first(std::min(byte_count, bytes.size())), ""),
              bytes.size() > byte_count ? "..." : "");
 }
@@ -43,10 +43,10 @@ void print_fragments(const StoredEvent& event, size_t byte_count, std::FILE* out
   for (size_t source = 0; source < event.fragments.size(); ++source) {
     const ByteView payload = event.fragments[source];
     if (payload.data() != nullptr)
-      print_bytes(fmt::format("source={}", source), payload, byte_count, output);
+      print_bytes(fmt::format("  source={}", source), payload, byte_count, output);
   }
   for (const StoredProduct& product : event.products)
-    print_bytes("product=" + product.name, product.data, byte_count, output);
+    print_bytes("  product=" + product.name, product.data, byte_count, output);
 }
 
 }  // namespace
@@ -63,6 +63,27 @@ uint64_t dump_events(const RunReader& run, const DumpOptions& options, std::FILE
   }
   errors.throw_all_errors();
   return count;
+}
+
+void dump_raw_fragments(const RunReader& run, const DumpOptions& options, std::FILE* output) {
+  const std::unique_ptr<RawFragmentReader> reader = run.open_raw_fragments();
+  ErrorList errors;
+  for (uint64_t count = 0; count < options.max_event_count;) {
+    std::optional<RawFragment> fragment;
+    try {
+      fragment = reader->read_fragment();
+    } catch (const std::runtime_error& error) {
+      errors.add_error("{}", error.what());
+      continue;
+    }
+    if (!fragment) break;
+    print_bytes(
+        fmt::format("source={} event={} time_ns={}{}", fragment->source, fragment->event,
+                    fragment->trigger_time_ns, fragment->has_valid_checksum ? "" : " corrupt"),
+        fragment->payload, options.payload_byte_count, output);
+    ++count;
+  }
+  errors.throw_all_errors();
 }
 
 }  // namespace talvik

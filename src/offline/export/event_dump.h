@@ -16,5 +16,7 @@ struct DumpOptions {
 
 /// Prints one line for each stored event. Returns the number of events.
 uint64_t dump_events(const RunReader& run, const DumpOptions& options, std::FILE* output);
+/// Prints one line for each raw fragment, up to `options.max_event_count`.
+void dump_raw_fragments(const RunReader& run, const DumpOptions& options, std::FILE* output);
 
 }  // namespace talvik

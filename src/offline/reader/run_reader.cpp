@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/system.h"
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/reader/transferred/transferred_run.h"
 
@@ -79,6 +80,18 @@ std::vector<LuminosityBlockRow> StoredRun::read_block_rows(
   return blocks;
 }
 
+std::unique_ptr<RawFragmentReader> StoredRun::open_raw_fragments() const {
+  std::vector<RawBatch> batches = list_distinct_raw_batches(ledger, info.run);
+  if (info.pruned && !batches.empty())
+    throw InputError(
+        fmt::format("run={} is pruned; read its raw fragments at its destination", info.run));
+  return create_raw_fragment_reader(
+      std::move(batches),
+      [finder = create_raw_batch_finder(dataset, info.run)](const RawBatch& batch) {
+        return fetch_raw_fragments(*finder, batch);
+      });
+}
+
 void warn_if_open(const RunInfo& run) {
   if (run.end_event == UINT64_MAX) return;
   fmt::print(stderr, "talvik: run={} is not stopped; its outcomes so far are below end_event={}\n",
@@ -137,6 +150,10 @@ std::unique_ptr<EventReader> RunReader::open_events(
 
 std::unique_ptr<OutcomeReader> RunReader::open_outcomes(EventSpan span) const {
   return state_->open_outcomes(span);
+}
+
+std::unique_ptr<RawFragmentReader> RunReader::open_raw_fragments() const {
+  return state_->open_raw_fragments();
 }
 
 std::vector<uint32_t> list_runs(const std::filesystem::path& path) {

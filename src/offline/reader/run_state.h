@@ -13,6 +13,7 @@ struct RunReader::State {
   virtual std::unique_ptr<EventReader> open_events(
       EventSpan span, const std::optional<std::string>& stream) const = 0;
   virtual std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const = 0;
+  virtual std::unique_ptr<RawFragmentReader> open_raw_fragments() const = 0;
   virtual std::vector<LuminosityBlockRow> read_block_rows(
       const BlockConditions& conditions) const = 0;
   virtual RunMenu read_menus() const = 0;
@@ -29,6 +30,7 @@ struct StoredRun final : RunReader::State, std::enable_shared_from_this<StoredRu
   std::unique_ptr<EventReader> open_events(EventSpan span,
                                            const std::optional<std::string>& stream) const override;
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override;
+  std::unique_ptr<RawFragmentReader> open_raw_fragments() const override;
   std::vector<LuminosityBlockRow> read_block_rows(const BlockConditions& conditions) const override;
   RunMenu read_menus() const override { return get_run_menu(ledger.read_run_index(info.run)); }
   /// Ends a `span` without an end at RunInfo::end_event.

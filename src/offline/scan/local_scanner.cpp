@@ -133,14 +133,16 @@ class BatchScanner {
     if (!is_all_zero(padded_bytes.subspan(bytes.size()))) {
       throw std::runtime_error("its padding is not zero");
     }
-    if (batch.header.source_count != source_count_) {
+    const bool is_raw = is_raw_batch(batch.header.first_event);
+    if (batch.header.source_count != source_count_ && !is_raw) {
       throw std::runtime_error(fmt::format("source_count={} differs from the run's {}",
                                            batch.header.source_count, source_count_));
     }
     manifest.content_hash = compute_crc64(bytes);
     manifest.event_count = batch.header.event_count;
     for (const StoredEventView& event : batch.events) {
-      manifest.events.push_back(describe_event(event, source_count_, recomputer_));
+      manifest.events.push_back(is_raw ? EventManifest{event.header.event}
+                                       : describe_event(event, source_count_, recomputer_));
     }
   }
 

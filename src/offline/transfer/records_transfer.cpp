@@ -9,6 +9,7 @@
 #include "offline/transfer/history_check.h"
 #include "offline/transfer/loss_confirmation.h"
 #include "offline/transfer/output_file.h"
+#include "offline/transfer/raw_fragment_transfer.h"
 #include "offline/transfer/run_copy.h"
 
 namespace talvik {
@@ -384,6 +385,9 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
     if (is_retirement) {
       confirm_trigger_loss(source, ledger, run, records, options, /*needs_all_nodes=*/true);
     }
+    std::ranges::move(
+        transfer_raw_fragments(source, ledger, start.run, directory, partial, options),
+        std::back_inserter(result.files));
     publish_completion(directory, partial, run.luminosity_blocks.size());
     result.lacks_blocks |= !directory.is_complete();
   }

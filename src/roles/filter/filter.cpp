@@ -46,11 +46,17 @@ void Filter::handle_disconnect(NodeId peer, Time /*now*/) {
 }
 
 PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
-  return frame.peer.role == Role::kReadout ? puller_.get_payload_target(frame) : PayloadTarget{};
+  if (frame.peer.role != Role::kReadout) return {};
+  return frame.type == RawWrite::kType ? writer_.get_raw_writer().get_payload_target(frame)
+                                       : puller_.get_payload_target(frame);
 }
 
 bool Filter::handle_message(const Frame& frame, Time now) {
-  if (frame.peer.role == Role::kReadout) return puller_.handle_response(frame, now);
+  if (frame.peer.role == Role::kReadout) {
+    if (frame.type != RawWrite::kType) return puller_.handle_response(frame, now);
+    return writer_.get_raw_writer().handle_write(frame, manager_.get_status().position.sequence,
+                                                 now);
+  }
   if (frame.peer.role == Role::kStorage) {
     return writer_.handle_message(frame, now) ||
            dispatch_message<SampleRequest>(frame,
@@ -104,6 +110,7 @@ Time Filter::advance(Time now) {
     }
   }
   deadline = std::min(deadline, selector_.advance(now));
+  for (const RawReport& report : writer_.take_raw_reports()) manager_.send(report);
   const size_t ended_count = std::erase_if(
       attempts_, [](const auto& attempt) { return attempt->phase == Attempt::kEnded; });
   memory_.set_retained_bytes(writer_.sum_retained_bytes());
@@ -125,6 +132,7 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
       status.source_count != previous_source_count) {
     for (const std::shared_ptr<Attempt>& attempt : attempts_) cancel_attempt(*attempt);
     sender_.release_reports({UINT64_MAX});
+    writer_.get_raw_writer().cancel_batches();
   }
   sender_.handle_status(status, now);
   puller_.handle_status(status);

@@ -40,6 +40,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       bottleneck_(
           {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
           now),
+      raw_batches_(settings_, ledger_, sources_, transport, now),
       start_time_(now),
       adoption_end_(now + settings.get_announcement_time() + settings.hedge_timeout / 2),
       check_time_(now),
@@ -147,6 +148,8 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
          dispatch_message<OutcomeReport>(frame, handle_outcome) ||
          dispatch_message<FilterStatus>(frame, handle_status) ||
          dispatch_message<BlockReturn>(frame, handle_block) ||
+         dispatch_message<RawReport>(
+             frame, std::bind_front(&RawBatchRecorder::handle_report, &raw_batches_)) ||
          dispatch_message<HeldBlock>(frame, handle_block) ||
          dispatch_message<ReadoutContacts>(frame, handle_contacts) ||
          dispatch_message<FilterExclusion>(frame, handle_exclusion) ||
@@ -214,6 +217,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   scheduler_.handle_commit(entry, now);
   quality_.handle_commit(entry);
   recovery_.handle_commit(entry, now);
+  raw_batches_.handle_commit(entry, now);
   storage_.stream_entries();
   menus_.update(now);
   commands_.handle_commit();
@@ -317,8 +321,10 @@ void ActiveManager::write_entry(Time now) {
     if (records.empty()) recovery_.collect_step(trigger_.status, run_time, records, now);
     if (records.empty())
       scheduler_.collect_outcomes(records, get_durable_end(ledger_, trigger_.status), now);
+    raw_batches_.collect_records(records);
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
-    const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
+    const bool may_stop = (clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time) &&
+                          raw_batches_.may_stop_run(now);
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
     recovery_.collect_reset(trigger_.status, run_time, records);
     disks_.collect_records(records);
@@ -362,7 +368,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .fired_end = fired_end,
           .last_stamp = clock_.get_last_stamp(),
           .is_held_for_resync = find_counter_origin(ledger_, trigger_.status) == fired_end,
-          .ledger_id = ledger_.ledger_id};
+          .ledger_id = ledger_.ledger_id,
+          .is_count_final = is_count_final(ledger_)};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
@@ -383,6 +390,7 @@ void ActiveManager::broadcast_status(Time now) {
   Encoder encoder(state);
   encoder.write(status.run);
   encoder.write(status.state);
+  encoder.write(status.is_count_final);
   encoder.write(status.down_sources);
   encoder.write(status.masked_sources);
   encoder.write(status.writable_storage);

@@ -8,6 +8,7 @@
 #include "roles/manager/run_control/command_queue.h"
 #include "roles/manager/run_control/run_clock.h"
 #include "roles/manager/scheduling/scheduler.h"
+#include "roles/manager/sources/raw_batch_recorder.h"
 #include "roles/manager/sources/source_monitor.h"
 #include "roles/manager/sources/source_recovery.h"
 #include "roles/manager/storage/disk_recorder.h"
@@ -80,6 +81,7 @@ class ActiveManager {
   SourceRecovery recovery_;
   uint64_t other_run_messages_ = 0;
   BottleneckMonitor bottleneck_;
+  RawBatchRecorder raw_batches_;
 
   Time start_time_;
   bool is_adopting_ = true;  // It assigns nothing yet.

@@ -30,13 +30,15 @@ Duration get_stamp(ByteView fragment) { return Duration(get_header(fragment).tri
 }  // namespace
 
 FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& source,
-                               ChunkPool& pool, const ReleasedEvents& released, RunNumber run,
-                               EventNumber first_event, std::optional<Contents> contents)
+                               ChunkPool& pool, const ReleasedEvents& released,
+                               RawFragmentQueue& raw, RunNumber run, EventNumber first_event,
+                               std::optional<Contents> contents)
     : settings_(settings),
       source_(source),
       properties_(source.get_properties()),
       pool_(pool),
       released_(released),
+      raw_(raw),
       run_(run),
       index_(first_event),
       timeouts_(settings.source_timeout, settings.gap_timeout, first_event),
@@ -62,8 +64,28 @@ void FragmentBuffer::close() {
   remove_fragments({0, UINT64_MAX});
 }
 
+void FragmentBuffer::save_raw_fragments(EventInterval events) {
+  for (EventNumber event = events.first; event < std::min(events.end, index_.get_end_event());
+       ++event) {
+    if (const ByteView fragment = index_.find_fragment(event); !fragment.empty())
+      raw_.add_fragment(fragment);
+  }
+}
+
+void FragmentBuffer::move_raw_tail(EventNumber end_event) {
+  // The limit ends the tail of a front end that never stops sending.
+  if (!tail_) tail_ = {end_event, std::max(index_.get_end_event(), get_credit_limit())};
+  for (; tail_->first < std::min(tail_->end, index_.get_end_event()) && !raw_.has_closed_batch();
+       ++tail_->first) {
+    save_raw_fragments({tail_->first, tail_->first + 1});
+    remove_fragments({tail_->first, tail_->first + 1});
+  }
+  resolve_below(resolved_below_);
+}
+
 size_t FragmentBuffer::discard_from(EventNumber event) {
   const size_t count = index_.get_count();
+  save_raw_fragments({event, UINT64_MAX});
   remove_fragments({event, UINT64_MAX});
   resolve_below(resolved_below_);
   return count - index_.get_count();
@@ -128,6 +150,7 @@ size_t FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Ti
     if (verify_fragment(other.empty() ? early : other)) {
       timeouts_.mark_overtaken(trigger.event);
     } else {
+      if (other.empty() && get_stamp(early) != stamp) discard_fragment(early);
       remove_fragments({trigger.event, trigger.event + 1});
     }
   }
@@ -299,29 +322,33 @@ MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
 // Returns false if the fragment is implausible, repeated or late.
 bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   const EventNumber event = get_header(fragment).event;
-  if (event >= get_plausible_end()) return false;
+  if (event >= get_plausible_end()) return discard_fragment(fragment);
   if (event >= delivered_end_) record_newest_fragment(event);
-  if (event < announced_.get_first_event()) return false;
+  if (event < announced_.get_first_event()) return discard_fragment(fragment);
   const AnnouncedTriggers::Kind kind = announced_.get_kind(event);
   if (kind == AnnouncedTriggers::kMissed && properties_.needs_triggers) return false;
   const bool is_verified =
       kind == AnnouncedTriggers::kAnswered || kind == AnnouncedTriggers::kUnanswered;
-  if (is_verified && !verify_fragment(fragment)) return false;
+  if (is_verified && !verify_fragment(fragment))
+    return get_stamp(fragment) != announced_.get_stamp(event) && discard_fragment(fragment);
 
   if (const ByteView held = index_.find_fragment(event); !held.empty()) {
     return get_stamp(held) != get_stamp(fragment) && store_conflicting_fragment(fragment);
   }
   record_delivery(event, is_verified);
   // The events of a source that is masked or down may be decided before their fragments arrive.
-  if (released_.contains(event)) return true;
-  if (event < resolved_below_) return false;
+  if (released_.contains(event)) {
+    discard_fragment(fragment);
+    return true;
+  }
+  if (event < resolved_below_) return discard_fragment(fragment);
   if (fragment.size() > pool_.get_slot_size() &&
       pool_.get_large_fragment_count() >= settings_.large_fragments.max_count) {
     // It would take the room that credit has promised to other events.
     if (pool_.can_spill()) {
       is_in_pool = false;
     } else if (!properties_.needs_triggers && !properties_.has_flow_control) {
-      return false;
+      return discard_fragment(fragment);
     }
   }
   if (is_awaited_) timeouts_.mark_progress(event, event >= index_.get_end_event());
@@ -329,6 +356,12 @@ bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   index_.set_fragment(event, is_in_pool ? fragment : pool_.add_spilled_copy(fragment));
   ++early_count_;
   return true;
+}
+
+// Returns false.
+bool FragmentBuffer::discard_fragment(ByteView fragment) {
+  if (!is_masked_ && !tail_) raw_.add_fragment(fragment);
+  return false;
 }
 
 // Returns false if `fragment` contradicts its trigger, which must have been announced.
@@ -347,7 +380,10 @@ bool FragmentBuffer::verify_fragment(ByteView fragment) {
 
 bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
   const EventNumber event = get_header(fragment).event;
+  // At most one of the two enters the event, and only a filter learns which.
+  discard_fragment(fragment);
   if (!conflicts_.add_fragment(event, get_stamp(fragment), fragment)) return false;
+  discard_fragment(index_.find_fragment(event));
   record_delivery(event, false);
   return true;
 }

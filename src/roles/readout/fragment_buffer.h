@@ -9,6 +9,7 @@
 #include "roles/readout/fragment_sampler.h"
 #include "roles/readout/fragment_store.h"
 #include "roles/readout/fragment_timeouts.h"
+#include "roles/readout/raw_fragment_queue.h"
 #include "roles/readout/released_events.h"
 #include "roles/readout/source_position.h"
 #include "wire/readout_messages.h"
@@ -36,10 +37,11 @@ class FragmentBuffer {
   };
 
   /// Starts at `first_event`; lower events are lost unless `contents` has them. With a `run` of 0
-  /// it discards every fragment. The references must outlive the buffer.
+  /// it discards every fragment. `raw` gets those that are late or contradict their
+  /// triggers. The references must outlive the buffer.
   FragmentBuffer(const BufferSettings& settings, FragmentSource& source, ChunkPool& pool,
-                 const ReleasedEvents& released, RunNumber run, EventNumber first_event,
-                 std::optional<Contents> contents = {});
+                 const ReleasedEvents& released, RawFragmentQueue& raw, RunNumber run,
+                 EventNumber first_event, std::optional<Contents> contents = {});
   FragmentBuffer(const FragmentBuffer&) = delete;
   FragmentBuffer& operator=(const FragmentBuffer&) = delete;
   ~FragmentBuffer();
@@ -101,13 +103,20 @@ class FragmentBuffer {
   /// Records whether an undecided or future event needs the source. Only then does its progress
   /// restart the timeouts, so that a mask of all those events ends the wait for a slow source.
   void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
+  /// While the source is masked, a fragment that arrives too late is not saved raw.
+  void set_masked(bool is_masked) { is_masked_ = is_masked; }
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
   /// Frees `events`, which ReleasedEvents::add_state has returned.
   void release_events(std::span<const EventInterval> events, Time now);
   /// Frees the fragments beyond the end of a stopped run, and discards all further ones.
   void close();
-  /// Frees the fragments from `event` on, and returns their number.
+  /// Copies the held fragments of `events` to the raw queue.
+  void save_raw_fragments(EventInterval events);
+  /// Moves the next batch of the fragments from `end_event` on, the run's final count, to the raw
+  /// queue. That stays empty only if none is left.
+  void move_raw_tail(EventNumber end_event);
+  /// Moves the fragments from `event` on to the raw queue, and returns their number.
   size_t discard_from(EventNumber event);
   /// Leaves the buffer empty.
   Contents take_contents();
@@ -118,6 +127,7 @@ class FragmentBuffer {
                      Time now);
   MutableByteView receive_fragment(FragmentHeader* header);
   bool store_fragment(MutableByteView fragment, bool is_in_pool);
+  bool discard_fragment(ByteView fragment);
   bool verify_fragment(ByteView fragment);
   bool store_conflicting_fragment(ByteView fragment);
   void record_newest_fragment(EventNumber event);
@@ -139,6 +149,7 @@ class FragmentBuffer {
   SourceProperties properties_;
   ChunkPool& pool_;
   const ReleasedEvents& released_;
+  RawFragmentQueue& raw_;
   RunNumber run_;
   FragmentIndex index_;
   ConflictingFragments conflicts_;
@@ -159,6 +170,8 @@ class FragmentBuffer {
   EventNumber stamp_expired_end_ = 0;  // The wait for a lower stamp timed out in a full buffer.
   bool is_gap_expected_ = false;       // As of the current read.
   bool is_excluded_ = false;
+  bool is_masked_ = false;
+  std::optional<EventInterval> tail_;  // The events that move_raw_tail has yet to pass.
   bool is_awaited_ = true;
   bool is_closed_ = run_ == 0;
   bool is_full_ = false;

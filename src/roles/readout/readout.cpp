@@ -42,6 +42,7 @@ Readout::Readout(const ReadoutSettings& settings, Transport& transport,
 
 void Readout::handle_connect(NodeId peer, Time now) {
   manager_.handle_connect(peer);
+  if (peer.role == Role::kFilter) raw_.handle_connect(peer.index);
   if (peer.role == Role::kManager && start_time_ && !run_clock_.get_run_time(now))
     transport_.send(peer, StartWitness{run_, now - *start_time_});
 }
@@ -49,6 +50,7 @@ void Readout::handle_connect(NodeId peer, Time now) {
 void Readout::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer == kTriggerId) has_query_ = false;
+  if (peer.role == Role::kFilter) raw_.handle_disconnect(peer.index);
   server_.handle_disconnect(peer);
 }
 
@@ -67,7 +69,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
         return types.has_value();
       });
     default:
-      if (manager_.handle_witness_request(frame)) return true;
+      if (manager_.handle_witness_request(frame) || handle_raw_message(frame)) return true;
       return dispatch_message<ManagerStatus>(
           frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
   }
@@ -91,7 +93,8 @@ Time Readout::advance(Time now) {
   }
   const bool has_work = triggers_.get_first_event() >= firing_limit_ ||
                         (deferred_query_ && !has_unresolved_triggers());
-  return std::min({transition_time, has_work ? now : kNever, send_credit_if_due(now),
+  const Time raw_time = save_raw_fragments(now);
+  return std::min({transition_time, raw_time, has_work ? now : kNever, send_credit_if_due(now),
                    send_status_if_due(now), controller_.is_started() ? read_time_ : kNever});
 }
 
@@ -152,6 +155,7 @@ bool Readout::enter_run(RunNumber run) {
     start_time_.reset();
     released_ = {};
     evidence_.start_run(run);
+    raw_.discard_batches();
     fired_end_ = gap_end_ = 0;
     has_query_ = false;
     source_state_ = SourceState::kUnverified;
@@ -165,7 +169,8 @@ bool Readout::enter_run(RunNumber run) {
 void Readout::create_buffer(RunNumber run, EventNumber first_event) {
   std::optional<FragmentBuffer::Contents> contents;
   if (run != 0 && run == buffer_->get_run()) contents = buffer_->take_contents();
-  buffer_.emplace(settings_, source_, pool_, released_, run, first_event, std::move(contents));
+  buffer_.emplace(settings_, source_, pool_, released_, raw_.get_queue(), run, first_event,
+                  std::move(contents));
   triggers_ = TriggerQueue(first_event);
   read_time_ = Time{};
   is_status_due_ = true;
@@ -190,8 +195,9 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
   if (!has_position()) return;
   if (buffer_->is_full() || properties_.descriptor < 0) read_time_ = Time{};
-  buffer_->set_excluded(
-      is_source_down() || std::ranges::binary_search(status.masked_sources, settings_.source), now);
+  const bool is_masked = std::ranges::binary_search(status.masked_sources, settings_.source);
+  buffer_->set_masked(is_masked);
+  buffer_->set_excluded(is_source_down() || is_masked, now);
   buffer_->set_awaited(!is_source_down() && is_needed_by_run());
   buffer_->mark_requested(fired_end_, now);
   // With requests alone, the timeouts of several sources or blocks would run one after another.
@@ -340,6 +346,30 @@ void Readout::read_source(Time now) {
   } else if (!has_descriptor && !properties_.needs_triggers && is_taking_data()) {
     read_time_ = now + kPollInterval;
   }
+}
+
+bool Readout::handle_raw_message(const Frame& frame) {
+  const auto save_fragments = [&](const RawRequest& request) {
+    if (request.run == buffer_->get_run())
+      buffer_->save_raw_fragments({request.events.first, request.events.get_end()});
+  };
+  return dispatch_message<RawRequest>(frame, save_fragments) ||
+         dispatch_message<RawCommit>(frame,
+                                     [&](const auto& commit) { raw_.handle_commit(commit); });
+}
+
+Time Readout::save_raw_fragments(Time now) {
+  const ManagerStatus& status = manager_.get_status();
+  if (status.run != run_ || status.state == RunState::kStopped) return kNever;
+  if (status.is_count_final && status_.saved_run != run_) {
+    read_source(now);
+    buffer_->move_raw_tail(status.decided_below);
+    if (raw_.get_queue().is_empty()) {
+      status_.saved_run = run_;
+      is_status_due_ = true;
+    }
+  }
+  return manager_.is_connected() ? raw_.send_due_batch(status, now) : kNever;
 }
 
 ReportPacer Readout::create_pacer() const {

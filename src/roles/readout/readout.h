@@ -4,6 +4,7 @@
 #include "roles/common/run_time_bound.h"
 #include "roles/readout/evidence_server.h"
 #include "roles/readout/fragment_buffer.h"
+#include "roles/readout/raw_fragment_sender.h"
 #include "roles/readout/readout_settings.h"
 #include "roles/readout/report_pacer.h"
 #include "roles/readout/request_server.h"
@@ -60,6 +61,8 @@ class Readout final : public Node, private FragmentStore {
                        std::span<const TriggerType> types, Time now);
   void fire_triggers(Time now);
   void read_source(Time now);
+  bool handle_raw_message(const Frame& frame);
+  Time save_raw_fragments(Time now);
   ReportPacer create_pacer() const;
   Time send_credit_if_due(Time now);
   Time send_status_if_due(Time now);
@@ -73,6 +76,7 @@ class Readout final : public Node, private FragmentStore {
   ManagerFollower manager_;
   RequestServer server_;
   EvidenceServer evidence_{transport_};
+  RawFragmentSender raw_{settings_.source, transport_};
   ChunkPool pool_;
   NodeCounters counters_;
   LoadMeter load_meter_{transport_};

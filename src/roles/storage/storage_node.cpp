@@ -278,8 +278,9 @@ class StorageNode final : public Node {
       return acknowledge(archive_.is_verified(), now);
     }
     const auto event_count = static_cast<double>(arrival->header.stored_count);
-    mean_event_bytes_.add_sample(static_cast<double>(arrival->header.size) / event_count,
-                                 event_count);
+    if (!is_raw_batch(key.first_event))
+      mean_event_bytes_.add_sample(static_cast<double>(arrival->header.size) / event_count,
+                                   event_count);
     credits_.use_credit(peer.index, key.batch_id, arrival->header.size, now);
     arrival->acknowledge = acknowledge;
     staging_.add_batch(std::move(*arrival), now);

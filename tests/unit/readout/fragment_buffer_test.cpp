@@ -22,7 +22,7 @@ struct BufferFixture {
       : memory(memory_size),
         source(properties),
         buffer({0, kMaxPayload, max_held_events, kSourceTimeout, kGapTimeout}, source, pool,
-               released, kRun, 0) {}
+               released, raw, kRun, 0) {}
 
   /// Returns the number of discarded fragments.
   size_t read_fragments() { return buffer.read_fragments({}, now).discarded_count; }
@@ -57,6 +57,7 @@ struct BufferFixture {
   QueueSource source;
   ChunkPool pool{memory, kMaxFragment};
   ReleasedEvents released;
+  RawFragmentQueue raw;
   FragmentBuffer buffer;
 };
 
@@ -146,7 +147,8 @@ TEST(FragmentBufferTest, find_every_fragment_in_more_than_32_gibibytes) {
   QueueSource source(kHardwareFed);
   ChunkPool pool(memory.get_bytes(), get_fragment_size(kPayloadSize));
   const ReleasedEvents released;
-  FragmentBuffer buffer({.max_payload_size = kPayloadSize}, source, pool, released, kRun, 0);
+  RawFragmentQueue raw;
+  FragmentBuffer buffer({.max_payload_size = kPayloadSize}, source, pool, released, raw, kRun, 0);
   const EventNumber end_event = buffer.get_credit_limit();
   source.add_fragments(0, end_event, kPayloadSize);
   buffer.read_fragments({}, Time());
@@ -265,8 +267,9 @@ TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_memory_can_be_
   QueueSource source(kHardwareFed);
   ChunkPool pool(memory.get_bytes(), get_fragment_size(kPayloadSize));
   const ReleasedEvents released;
+  RawFragmentQueue raw;
   FragmentBuffer buffer({.max_payload_size = kPayloadSize, .source_timeout = kSourceTimeout},
-                        source, pool, released, kRun, 0);
+                        source, pool, released, raw, kRun, 0);
   buffer.expect_gaps(Time());
   source.add_fragments(0, 8, kPayloadSize);
   buffer.mark_stamp_requested(0);

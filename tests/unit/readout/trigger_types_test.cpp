@@ -43,7 +43,8 @@ struct TypedBuffer {
   QueueSource source;
   ChunkPool pool{memory, kMaxFragment, settings.get_slot_size()};
   ReleasedEvents released;
-  FragmentBuffer buffer{settings, source, pool, released, kRun, 0};
+  RawFragmentQueue raw;
+  FragmentBuffer buffer{settings, source, pool, released, raw, kRun, 0};
 };
 
 TEST(PartialSource, is_not_silent_without_a_trigger_of_its_type) {

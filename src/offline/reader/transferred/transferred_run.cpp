@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/reader/transferred/luminosity_block_files.h"
 #include "offline/reader/transferred/stream_merger.h"
@@ -84,6 +85,13 @@ class TransferredRun final : public RunReader::State,
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override {
     return RunReader(open_data_directory(get_transferred_records(path_, info.run)), info.run)
         .open_outcomes(span);
+  }
+
+  std::unique_ptr<RawFragmentReader> open_raw_fragments() const override {
+    const fs::path records = get_transferred_records(path_, info.run);
+    return create_raw_fragment_reader(
+        list_distinct_raw_batches(Ledger(open_data_directory(records)), info.run),
+        std::bind_front(read_raw_file, RunDirectory(records.parent_path())));
   }
 
   std::vector<LuminosityBlockRow> read_block_rows(

@@ -8,7 +8,9 @@
 namespace talvik {
 
 BatchWriter::BatchWriter(const Membership& members, Transport& transport, uint64_t seed)
-    : random_(seed), replicator_(FailureDomains(members), transport, random_.draw_bits()) {
+    : random_(seed),
+      replicator_(FailureDomains(members), transport, random_.draw_bits()),
+      raw_writer_(replicator_, combine_seeds(seed, 1)) {
   replicator_.set_filter_count(members.filter_count);
 }
 
@@ -69,6 +71,10 @@ Time BatchWriter::advance(std::vector<OutcomeReport>& stored, Time now) {
   std::vector<BatchReplicator::StoredBatch> stored_batches;
   const Time deadline = replicator_.advance(stored_batches, now);
   for (const auto& [batch_id, nodes, incarnations] : stored_batches) {
+    if (const auto raw_report = raw_writer_.take_report({batch_id, nodes, incarnations})) {
+      raw_reports_.push_back(*raw_report);
+      continue;
+    }
     const auto entry = batches_.extract(batch_id);
     OutcomeReport& report = stored.emplace_back(std::move(entry.mapped().report));
     report.outcome.storage_nodes = nodes;

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "base/random.h"
 #include "roles/filter/attempt.h"
-#include "roles/filter/replication/batch_replicator.h"
+#include "roles/filter/replication/raw_batch_writer.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
@@ -39,6 +40,10 @@ class BatchWriter {
   /// the completed report of each batch that has two copies.
   Time advance(std::vector<OutcomeReport>& stored, Time now);
 
+  RawBatchWriter& get_raw_writer() { return raw_writer_; }
+  /// Returns the reports of the raw batches that `advance` has completed since the last call.
+  std::vector<RawReport> take_raw_reports() { return std::exchange(raw_reports_, {}); }
+
   /// An unusable storage node, if fewer than two are usable; or a silent one that a batch needs.
   std::optional<uint16_t> find_blocking_node() const { return replicator_.find_blocking_node(); }
   uint16_t count_blocking_nodes() const { return replicator_.count_blocking_nodes(); }
@@ -59,6 +64,8 @@ class BatchWriter {
   Random random_;
   BatchReplicator replicator_;
   std::map<uint64_t, Batch> batches_;  // By batch id.
+  RawBatchWriter raw_writer_;
+  std::vector<RawReport> raw_reports_;
 };
 
 }  // namespace talvik

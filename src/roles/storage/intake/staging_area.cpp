@@ -129,15 +129,18 @@ void StagingArea::insert_batch(const BatchHeader& header, Batch batch) {
 }
 
 uint64_t StagingArea::select_segment(const Arrival& arrival, Time now) {
+  const bool is_raw = is_raw_batch(arrival.header.first_event);
   for (const auto& [segment_id, segment] : segments_) {
     if (segment.open && segment.run == arrival.header.run &&
-        segment.from_peer == arrival.from_peer) {
+        segment.from_peer == arrival.from_peer && segment.is_raw == is_raw) {
       return segment_id;
     }
   }
   const uint64_t segment_id = combine_seeds(context_.incarnation, segment_count_++);
-  segments_[segment_id] = {
-      .run = arrival.header.run, .from_peer = arrival.from_peer, .open_time = now};
+  segments_[segment_id] = {.run = arrival.header.run,
+                           .from_peer = arrival.from_peer,
+                           .is_raw = is_raw,
+                           .open_time = now};
   return segment_id;
 }
 

@@ -75,6 +75,7 @@ class StagingArea {
   struct Segment {
     RunNumber run = 0;
     bool from_peer = false;
+    bool is_raw = false;  ///< Raw batches would keep the events in their segment from being pruned.
     bool open = true;
     bool frozen = false;  ///< A publication job has been submitted, so its batches are fixed.
     uint32_t failed_publication_count = 0;

@@ -37,11 +37,12 @@ void add_unavailable_batches(const LedgerSummary& ledger, const LedgerEntry& ent
     return Placement{are_down ? std::optional(second) : std::nullopt};
   };
   for (const LedgerRecord& record : entry.records) {
-    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
-      const Placement placement = place(outcome->storage_nodes[0], outcome->storage_nodes[1]);
-      if (outcome->kept.empty() || !placement.other_holder) continue;
-      placements[{outcome->run, outcome->first_event, outcome->batch_id}] = placement;
-    } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
+    for_each_batch(record, [&](const BlockOutcome& outcome) {
+      const Placement placement = place(outcome.storage_nodes[0], outcome.storage_nodes[1]);
+      if (placement.other_holder)
+        placements[{outcome.run, outcome.first_event, outcome.batch_id}] = placement;
+    });
+    if (const auto* relocation = std::get_if<Relocation>(&record)) {
       for (const BatchKey& key : relocation->batches) {
         placements[key] = place(relocation->kept_node, relocation->new_node);
       }
@@ -58,7 +59,9 @@ bool has_pruned_prefix(const LedgerSummary& ledger, const LedgerSummary& earlier
   for (RunNumber run = earlier.run - 1; run > ledger.retention.last_retired_run; --run) {
     if (!ledger.is_pruned(run)) return false;
   }
-  return true;
+  return std::ranges::none_of(earlier.relocations, [&](const RelocationSpan& span) {
+    return is_raw_batch(span.highest_event) && !ledger.is_pruned(span.run);
+  });
 }
 
 /// Returns the entries up to `archived_sequence`, or `std::nullopt` if the file is damaged.
@@ -186,6 +189,7 @@ void add_event_ranges(FileSystem& disk, const KnownLedger& ledger, const std::se
   Placements outcomes;
   for (const BatchKey& key : keys) {
     Placement& placement = placements.at(key);
+    if (is_raw_batch(key.first_event)) placement.event_count = 1;
     if (placement.event_count > 0) continue;
     if (!outcomes.contains(key)) {
       Inventory ignored;
@@ -256,9 +260,9 @@ void sync_event_directories(FileSystem& disk, const Inventory& inventory) {
 void add_placements(const LedgerEntry& entry, uint16_t node, Placements& placements) {
   const uint64_t sequence = entry.previous.sequence + 1;
   for (const LedgerRecord& record : entry.records) {
-    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
-      add_outcome(*outcome, node, sequence, placements);
-    } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
+    for_each_batch(record,
+                   [&](const auto& outcome) { add_outcome(outcome, node, sequence, placements); });
+    if (const auto* relocation = std::get_if<Relocation>(&record)) {
       add_relocation(*relocation, node, sequence, placements);
     }
   }

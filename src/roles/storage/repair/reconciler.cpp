@@ -89,7 +89,7 @@ void Reconciler::keep_unarchived_entry(const LedgerEntry& entry) {
   LedgerEntry kept{.previous = entry.previous};
   std::ranges::copy_if(entry.records, std::back_inserter(kept.records), [&](const auto& record) {
     const auto* outcome = std::get_if<BlockOutcome>(&record);
-    return std::holds_alternative<Relocation>(record) ||
+    return std::holds_alternative<Relocation>(record) || std::holds_alternative<RawBatch>(record) ||
            (outcome != nullptr && !outcome->kept.empty() &&
             std::ranges::count(outcome->storage_nodes, context_.index) > 0);
   });

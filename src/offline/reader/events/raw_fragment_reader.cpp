@@ -1,0 +1,115 @@
+#include "offline/reader/events/raw_fragment_reader.h"
+
+#include <fmt/core.h>
+
+#include "format/raw_fragments.h"
+#include "offline/reader/local_files.h"
+
+namespace talvik {
+namespace {
+
+class BatchedRawFragmentReader final : public RawFragmentReader {
+ public:
+  BatchedRawFragmentReader(std::vector<RawBatch> batches,
+                           std::function<Bytes(const RawBatch&)> load_fragments)
+      : batches_(std::move(batches)), load_fragments_(std::move(load_fragments)) {}
+
+  std::optional<RawFragment> read_fragment() override {
+    while (next_fragment_ == fragments_.size()) {
+      if (next_batch_ == batches_.size()) return std::nullopt;
+      memory_ = std::make_shared<const Bytes>(load_fragments_(batches_[next_batch_++]));
+      fragments_ = split_raw_fragments(*memory_);
+      next_fragment_ = 0;
+    }
+    const FragmentHeader* header = fragments_[next_fragment_++];
+    return RawFragment{header->source,
+                       header->event,
+                       header->trigger_time_ns,
+                       header->checksum == compute_fragment_checksum(*header),
+                       {reinterpret_cast<const uint8_t*>(header + 1), header->payload_size},
+                       memory_};
+  }
+
+ private:
+  std::vector<RawBatch> batches_;
+  std::function<Bytes(const RawBatch&)> load_fragments_;
+  size_t next_batch_ = 0;
+  std::shared_ptr<const Bytes> memory_;
+  std::vector<const FragmentHeader*> fragments_;  // In `memory_`.
+  size_t next_fragment_ = 0;
+};
+
+}  // namespace
+
+std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run) {
+  std::set<uint64_t> file_indexes;
+  for (const RelocationSpan& span : ledger.get_summary().relocations) {
+    if (span.run == run && is_raw_batch(span.highest_event)) file_indexes.insert(span.file_index);
+  }
+  std::vector<RawBatch> batches;
+  for (const uint64_t file_index : file_indexes) {
+    const uint64_t end_sequence =
+        std::min(get_first_sequence(file_index + 1), ledger.get_summary().position.sequence + 1);
+    for (LedgerCursor cursor(ledger, get_first_sequence(file_index));
+         cursor.get_next_sequence() < end_sequence;) {
+      const LedgerEntry entry = decode_entry(cursor.read_entry());
+      for (const LedgerRecord& record : entry.records) {
+        const auto* batch = std::get_if<RawBatch>(&record);
+        if (batch != nullptr && batch->contents.run == run) batches.push_back(*batch);
+      }
+    }
+  }
+  return batches;
+}
+
+std::vector<RawBatch> list_distinct_raw_batches(const Ledger& ledger, RunNumber run) {
+  std::vector<RawBatch> batches;
+  std::set<RawContents> listed;
+  for (const RawBatch& batch : list_raw_batches(ledger, run)) {
+    if (listed.insert(batch.contents).second) batches.push_back(batch);
+  }
+  std::ranges::stable_sort(batches, {},
+                           [](const RawBatch& batch) { return batch.contents.source; });
+  return batches;
+}
+
+std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run) {
+  return std::make_shared<BatchFinder>(dataset, run, EventInterval{kFirstRawEvent, UINT64_MAX},
+                                       BatchFinder::Scope::kStagedToo);
+}
+
+Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatch& batch) {
+  const BlockOutcome outcome = create_outcome(batch);
+  const FetchedBatch fetched = std::move(finder.fetch_batches({&outcome}).front());
+  if (fetched.memory && !fetched.view.events.front().fragments.empty()) {
+    const FragmentHeader* header = fetched.view.events.front().fragments.front();
+    const ByteView fragments(reinterpret_cast<const uint8_t*>(header + 1), header->payload_size);
+    if (compute_crc64(fragments) == batch.contents.hash)
+      return {fragments.begin(), fragments.end()};
+  }
+  throw std::runtime_error(
+      fmt::format("cannot read {} raw fragments of source={}: {}", batch.contents.fragment_count,
+                  batch.contents.source,
+                  fetched.memory ? "their batch contradicts the ledger" : fetched.failure));
+}
+
+std::filesystem::path get_raw_file_path(const RunDirectory& directory, const RawBatch& batch) {
+  return directory.get_path() /
+         fmt::format("raw/source-{:05}/{:016x}.tvf", batch.contents.source, batch.contents.hash);
+}
+
+Bytes read_raw_file(const RunDirectory& directory, const RawBatch& batch) {
+  const std::filesystem::path path = get_raw_file_path(directory, batch);
+  std::optional<Bytes> fragments = read_local_file(path);
+  if (fragments && compute_crc64(*fragments) == batch.contents.hash) return std::move(*fragments);
+  throw std::runtime_error(fmt::format("{}, with {} raw fragments, is {}", path.string(),
+                                       batch.contents.fragment_count,
+                                       fragments ? "damaged" : "missing"));
+}
+
+std::unique_ptr<RawFragmentReader> create_raw_fragment_reader(
+    std::vector<RawBatch> batches, std::function<Bytes(const RawBatch&)> load_fragments) {
+  return std::make_unique<BatchedRawFragmentReader>(std::move(batches), std::move(load_fragments));
+}
+
+}  // namespace talvik

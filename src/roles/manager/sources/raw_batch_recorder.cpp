@@ -1,0 +1,68 @@
+#include "roles/manager/sources/raw_batch_recorder.h"
+
+#include <utility>
+
+namespace talvik {
+
+bool RawBatchRecorder::handle_report(const RawReport& report) {
+  const RawBatch& batch = report.batch;
+  if (!is_raw_batch(batch.first_event) || batch.first_event > UINT64_MAX - kMaxBlockEvents ||
+      batch.storage_nodes[0] == batch.storage_nodes[1] ||
+      batch.contents.source >= settings_.source_count) {
+    return false;
+  }
+  reports_.push_back(report);
+  return true;
+}
+
+void RawBatchRecorder::collect_records(std::vector<LedgerRecord>& records) {
+  for (const LedgerRecord& record : records) {
+    const auto* outcome = std::get_if<BlockOutcome>(&record);
+    if (outcome == nullptr) continue;
+    for (const MissingRange& range : outcome->missing) {
+      if (range.reason != MissingReason::kDesynchronized) continue;
+      transport_.send(
+          {Role::kReadout, range.source},
+          RawRequest{ledger_.run, {outcome->first_event + range.first_index, range.count}});
+    }
+  }
+  for (const RawReport& report : std::exchange(reports_, {})) {
+    const auto has_copy = [&](size_t index) {
+      const StorageState node = ledger_.get_storage(report.batch.storage_nodes.at(index));
+      return node.up && node.incarnation == report.storage_incarnations.at(index);
+    };
+    if (report.batch.contents.run == ledger_.run && ledger_.is_run_open() && has_copy(0) &&
+        has_copy(1))
+      records.emplace_back(report.batch);
+  }
+}
+
+void RawBatchRecorder::handle_commit(const LedgerEntry& entry, Time now) {
+  if (!std::exchange(was_count_final_, is_count_final(ledger_))) progress_time_ = now;
+  for (const LedgerRecord& record : entry.records) {
+    const auto* batch = std::get_if<RawBatch>(&record);
+    if (batch == nullptr) continue;
+    transport_.send({Role::kReadout, batch->contents.source}, RawCommit{batch->contents});
+    progress_time_ = now;
+  }
+}
+
+// If the count is a lower bound, a readout may hold fragments of fired triggers, and is awaited as
+// it is for an undecided event. Otherwise it has only faulty fragments, which get a timeout.
+bool RawBatchRecorder::may_stop_run(Time now) const {
+  if (!is_count_final(ledger_)) return false;
+  const bool is_lower_bound = ledger_.pending_blocks.open.corrections.dispute.has_value();
+  for (SourceId source = 0; source < ledger_.source_count && source < settings_.source_count;
+       ++source) {
+    if (sources_.get_peer(source).status.saved_run == ledger_.run) continue;
+    if (is_lower_bound && !ledger_.is_down(source) &&
+        !ledger_.is_masked(source, ledger_.decided_below))
+      return false;
+    if (now < progress_time_ + settings_.source_timeout &&
+        (sources_.has_recent_status(source, now) || sources_.is_awaiting_first_status(source, now)))
+      return false;
+  }
+  return true;
+}
+
+}  // namespace talvik

@@ -1,0 +1,39 @@
+// The messages that save a readout's raw fragments, which are in no event, through a filter.
+#pragma once
+
+#include "ledger/raw_batch.h"
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// Manager to readout, before it commits outcomes that lack the source as desynchronized.
+struct RawRequest {
+  static constexpr MessageType kType = MessageType::kRawRequest;
+  RunNumber run = 0;
+  EventRange events;
+  TALVIK_FIELDS(run, events)
+};
+
+/// Readout to any filter, repeated until a RawCommit follows. The payload is the fragments.
+struct RawWrite {
+  static constexpr MessageType kType = MessageType::kRawWrite;
+  RawContents contents;
+  TALVIK_FIELDS(contents)
+};
+
+/// Filter to manager, once, when the batch has two copies.
+struct RawReport {
+  static constexpr MessageType kType = MessageType::kRawReport;
+  RawBatch batch;
+  std::array<uint64_t, 2> storage_incarnations{};
+  TALVIK_FIELDS(batch, storage_incarnations)
+};
+
+/// Manager to readout, after the commit of a RawBatch.
+struct RawCommit {
+  static constexpr MessageType kType = MessageType::kRawCommit;
+  RawContents contents;
+  TALVIK_FIELDS(contents)
+};
+
+}  // namespace talvik

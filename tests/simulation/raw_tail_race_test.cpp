@@ -1,0 +1,112 @@
+// Fragments that enter no event are saved raw. The checkers require that of each one beyond the
+// run's count, and compare the raw batches with the disks.
+#include "simulation/hardware_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+class RawTailRace : public HardwareFixture {
+ protected:
+  /// Source 1 misses a trigger while the trigger node is down, and then the hardware loses power.
+  void lose_power_after_missed_trigger() {
+    start_hardware({"cluster.readouts=2", "cluster.storage_nodes=3", "manager.source_timeout=3s"});
+    cluster->stop_node(kTriggerId, StopMode::kKill);
+    missed_event = get_hardware_run().get_next_event() + 50;
+    get_hardware().should_miss_trigger = [this](SourceId source, EventNumber event) {
+      return source == 1 && event == missed_event;
+    };
+    simulator.run_for(500ms);
+    get_hardware().lose_power();
+    get_hardware().should_miss_trigger = nullptr;
+    cluster->start_node(kTriggerId);
+  }
+
+  /// Returns the first message of `type` as soon as it is sent.
+  Message wait_for_message(MessageType type) {
+    std::optional<Message> sent;
+    cluster->on_send = [&](const Message& message) {
+      if (message.type == type && !sent) sent = message;
+    };
+    simulator.run_until([&] { return sent.has_value(); }, 20s, 20us);
+    cluster->on_send = nullptr;
+    return sent.value();
+  }
+
+  void expect_whole_tail() {
+    wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+    const RunHistory& run = finish_test();
+    EXPECT_TRUE(run.is_count_lower_bound);
+    EXPECT_EQ(run.decided_below, missed_event);
+    EXPECT_EQ(run.raw_fragments.size(),
+              2 * (get_hardware_run().get_next_event() - missed_event) - 1);
+  }
+
+  EventNumber missed_event = 0;
+};
+
+TEST_P(RawTailRace, SaveTailThroughAnotherFilter) {
+  lose_power_after_missed_trigger();
+  const NodeId filter = wait_for_message(RawWrite::kType).receiver;
+  cluster->get_process(filter).pause();
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  cluster->get_process(filter).resume();
+  expect_whole_tail();
+}
+
+TEST_P(RawTailRace, SaveTailAcrossFailover) {
+  lose_power_after_missed_trigger();
+  wait_for_message(GetParam() % 2 == 0 ? RawReport::kType : RawCommit::kType);
+  restart_node(cluster->get_leader(), StopMode::kPowerLoss);
+  expect_whole_tail();
+}
+
+TEST_P(RawTailRace, KeepRunOpenWhileNoStorageNodeWorks) {
+  lose_power_after_missed_trigger();
+  wait_for_message(RawWrite::kType);
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kStorage) cluster->stop_node(node, StopMode::kPowerLoss);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(cluster->get_run().state, RunState::kDraining);
+  for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+  expect_whole_tail();
+}
+
+TEST_P(RawTailRace, RestoreTailOfLostDisk) {
+  lose_power_after_missed_trigger();
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const NodeId node{Role::kStorage, get_records<RawBatch>().at(0).storage_nodes[0]};
+  restart_node(node, StopMode::kEmptyDisk);
+  expect_whole_tail();
+}
+
+TEST_P(RawTailRace, SaveDisagreeingFragmentsOfCountedEvents) {
+  // Without records, no source enters an event whose stamps differ.
+  const bool has_records = GetParam() % 2 == 0;
+  start_hardware({"cluster.readouts=3"}, {.record_capacity = has_records ? SIZE_MAX : 0});
+  const EventNumber first_event = get_hardware_run().get_next_event() + 10;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == 1 && event == first_event;
+  };
+  wait_for("the counters are reset", [&] { return !get_hardware_run().reset_events.empty(); });
+  get_hardware().should_miss_trigger = nullptr;
+  const RunHistory& run = finish_test();
+  for (EventNumber event = first_event + 1; event < get_hardware_run().reset_events[0] - 1;
+       ++event) {
+    const int64_t stamp_ns = get_hardware_run().trigger_times_ns.at(event);
+    EXPECT_TRUE(run.raw_fragments.contains({1, stamp_ns})) << event;
+    EXPECT_EQ(run.raw_fragments.contains({0, stamp_ns}), !has_records) << event;
+  }
+}
+
+TEST_P(RawTailRace, SaveNothingRawInHealthyRun) {
+  start_hardware();
+  wait_for_events(1000);
+  EXPECT_FALSE(finish_test().is_count_lower_bound);
+  EXPECT_TRUE(get_records<RawBatch>().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, RawTailRace, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace talvik::simulation
