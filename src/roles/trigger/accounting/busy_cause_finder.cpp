@@ -41,7 +41,9 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
     awaits_readouts_ |= evidence.is_resyncing;
   }
   const Duration recovery_time = now - outage_end_time_;
-  if (recovery_time < kStallTimeout) {
+  const bool is_held_after_resync =
+      outage_cause_ == BusyCause::kResync && !evidence.is_resyncing && evidence.hold;
+  if (recovery_time < kStallTimeout && !is_held_after_resync) {
     // The manager may have said why its own statuses are late.
     const BusyCause bottleneck = evidence.manager.get_status().bottleneck;
     const bool is_explained = outage_cause_.reason == BusyCause::kManager &&
