@@ -50,8 +50,10 @@ bool are_batches_replaced(const ClusterStatus& status, NodeId node) {
 }
 
 /// A disk that fails or hangs deletes nothing, so its node is never emptied.
-bool has_failed_disk(const StorageReport& node) {
-  return is_reporting(node) && node.status.disk_health != DiskHealth::kWorking;
+bool has_failed_disk(const ClusterStatus& status, NodeId node) {
+  const StorageReport& report = status.storage_nodes[node.index];
+  return (is_reporting(report) && report.status.disk_health != DiskHealth::kWorking) ||
+         std::ranges::count(status.absent_disks, node, &RefusedPeer::node) > 0;
 }
 
 /// True if every batch and trigger file of the retired `node` is in two failure domains without it.
@@ -64,7 +66,7 @@ bool is_replaced(const Config& config, const ClusterStatus& status, NodeId node)
 /// True if the retirement of `node` lacks only trigger files for which its failed disk gives no
 /// answer.
 bool is_retirement_blocked(const ClusterStatus& status, NodeId node) {
-  return are_batches_replaced(status, node) && has_failed_disk(status.storage_nodes[node.index]) &&
+  return are_batches_replaced(status, node) && has_failed_disk(status, node) &&
          std::ranges::any_of(status.storage_nodes, [&](const StorageReport& other) {
            return awaits_trigger_files(other, node.index);
          });
@@ -284,9 +286,7 @@ void Supervisor::advance_reload() {
       const bool is_alive =
           cluster.get_processes().is_running(node) || cluster.is_start_pending(node);
       if (!is_replaced(deployment_.config, *status, node)) return false;
-      if (is_alive && !is_emptied(*status, node) &&
-          !has_failed_disk(status->storage_nodes[node.index]))
-        return false;
+      if (is_alive && !is_emptied(*status, node) && !has_failed_disk(*status, node)) return false;
       driver_.get_cluster().kill_node(node);
       const std::string message =
           format_node_id(node) + " has stopped; its events are on two other nodes";
