@@ -180,6 +180,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `core/foreign_trigger_disk_invents_events` | A new run adopts the trigger record of an earlier cluster's run, and commits events that never fired | cluster/test_foreign_data.py: `test_continue_no_trigger_record_of_another_cluster` |
 | `core/masked_rejection_lists_no_source` | The event query says that an event which was rejected under a mask lacked no source | cluster/test_control_answers.py: `test_list_masked_source_of_rejected_event` |
 | `core/offline_query_denies_fired_event` | On a stopped cluster, `talvik event` calls events of an open hardware run `not_triggered` although they have fired | cluster/test_control_answers.py: `test_deny_no_event_of_open_run_offline` |
+| `counters/restart_after_small_jump_adds_events` | A stop soon after a restart of the trigger node turns a small counter jump into events | cluster/test_raw_tail.py: `test_flag_blocks_and_add_no_event_after_counter_jump_without_records` |
 | `crashes/nested_json_crashes_managers` | One command with deeply nested JSON arrays crashes any manager, standbys too | unit/control/server_test.cpp: `reject_malformed_commands`; cluster/test_api_access.py: `test_survive_long_and_nested_requests_with_unlimited_stack` |
 | `deletion/edited_directory_stalls_open_run` | REGRESSION: an edited plug-in directory and node restarts stall the open run, whose rest is stored unselected | cluster/test_selection_dependencies.py: `test_continue_run_if_nodes_restart_with_another_release` |
 | `deletion/manager_directory_renames_library` | REGRESSION: a manager with another plug-in directory makes the ledger name a library that did not decide | cluster/test_menu_agreement.py: `test_ignore_stale_library_of_one_manager` |
@@ -323,6 +324,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `probes/rejected_probe_discards_held_fragments` | A probe that a packet filter rejects discards the fragments that a readout holds | simulation/evidence_race_test.cpp: `KeepFragmentsOfPausedReadoutIfGeneratorLosesItsDisk`, `AnnounceLostTriggersOfGeneratorWhileReadoutHasNoPower` |
 | `probes/undelivered_pause_hides_busy_time` | A pause that never reached the hardware absorbs its later busy time | simulation/dead_time_race_test.cpp: `KeepBusyTimeAfterUndeliveredPause` |
 | `readers/busy_level_blamed_for_failed_source` | While a failed source holds the trigger, hardware with a busy level is charged with a sixth of the hold | simulation/dead_time_race_test.cpp: `ChargeFailedSourceWithinMarginOfBusyLevel` |
+| `readers/busy_level_fires_test_bursts` | Hardware with only a busy level fires a burst for each test trigger | simulation/source_failure_race_test.cpp: `FireOnlyTestTriggersWhileSourceDeliversNothingValid` |
 | `records/drained_filter_stalls_masked_source` | A drained filter that reaches a masked readout keeps the others waiting for it | simulation/source_failure_race_test.cpp: `DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheReadout` |
 | `records/scheduled_unmask_stalls_masked_source` | A mask with a scheduled unmask does not end the wait for an unreachable readout | simulation/source_failure_race_test.cpp: `DecideBacklogBeforeMaskWithScheduledUnmask` |
 | `records/trigger_stall_hides_readout_dead_time` | After a stall of the trigger node, 2 s of a silent readout's dead time are charged to the trigger | simulation/source_failure_race_test.cpp: `ChargeHoldToReadoutAfterStallOfTrigger` |
@@ -333,6 +335,8 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `reports/stop_during_trigger_outage` | After a committed stop, the run gathers dead time and vetoes until the trigger node returns | simulation/dead_time_race_test.cpp: `AgreeWithClientClockAndHardwareLog` |
 | `reports/vetoes_in_paused_time` | With trigger hardware, a pause during a trigger outage gives 0% dead time and 54% vetoes | simulation/dead_time_race_test.cpp: `AgreeWithClientClockAndHardwareLog` |
 | `requests/path_fault_discards_down_source_backlog` | A path fault of 2 s at the manager discards the backlog that a down source's readout holds | simulation/path_failure_race_test.cpp: `PullHeldFragmentsOfDownSourceThatNoManagerHears` |
+| `schedules/partial_partition_stalls_backlog_before_mask` | The backlog before a mask goes to filters that cannot reach the readout | simulation/source_failure_race_test.cpp: `BuildBacklogBeforeMaskOnTheOnlyFilterThatReachesTheReadout` |
+| `schedules/short_mask_stalls_masked_source` | A mask that is shorter than `manager.source_timeout` ends no stall | simulation/source_failure_race_test.cpp: `DecideBacklogBeforeShortMask` |
 | `sources/dead_readouts_never_down` | Dead readouts are never declared down if most filters died with them, and the run cannot stop | simulation/path_failure_race_test.cpp: `DeclareReadoutsDownIfMostFiltersHaveDiedWithThem`, `KeepReadoutsUpIfOnlyTheTriggerReachesThemAndMostFilters`, `KeepReadoutsUpIfAllAreCutOffWithMostFilters` |
 | `sources/scheduled_mask_discards_slow_backlog` | A mask scheduled for event N discards a slow source's fragments of earlier events | simulation/path_failure_race_test.cpp: `AwaitBacklogOfSlowSourceBeforeItsScheduledMask` |
 | `sources/scheduled_mask_keeps_automatic_mask` | A mask scheduled for a later event takes effect at once if the source is masked automatically | simulation/mask_schedule_race_test.cpp: `KeepMaskAutomaticThroughChangesOfSchedule` |
@@ -418,6 +422,8 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `identity/edit_ignored_with_host_directories` | REGRESSION: an edit of `[selection]` is ignored if hosts keep the same cluster file in different directories | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `identity/relative_plugin_keeps_old_release` | A restart keeps the old release if a relative `selection.plugin` goes through a symbolic link | cluster/test_selection_dependencies.py: `test_run_the_release_of_the_latest_configure_or_edit`, `test_exclude_filter_with_another_dependency_until_it_is_applied`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `ledgers/trigger_writes_into_empty_mount_point` | The trigger writes its record into the empty mount point of its disk, and loses blocks when the disk returns | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `lineages/jump_of_one_counter_omits_trigger` | A jump by 1 of one of two counters before a power loss omits a fired trigger | cluster/test_raw_tail.py: `test_mark_count_and_save_further_fragments_after_power_loss`. Rule: fragments that disagree create no event, and the count is marked |
+| `lineages/recorded_jump_adds_event` | A counter lead of 1 that the records show adds an event after a power loss | cluster/test_raw_tail.py: `test_mark_count_and_save_further_fragments_after_power_loss`. Rule: fragments that disagree create no event, and the count is marked |
 | `mounts/copier_writes_to_foreign_disk` | A running storage node still writes trigger files to another cluster's disk | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `prescales/repeated_edit_keeps_prescale` | An edit that was reverted and is made again inherits a prescale that came before it | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `prescales/second_edit_keeps_prescale` | A prescale survives a later edit of the plug-in's directory if another manager becomes active | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |

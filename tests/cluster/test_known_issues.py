@@ -1,4 +1,4 @@
-"""Open bugs that have no script in tests/reproductions. Each test is expected to fail."""
+"""Open bugs. Each test is expected to fail."""
 
 import re
 import signal
