@@ -37,6 +37,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [failed-sources](failed-sources.md): Stopping the trigger for a failed source
 - [automatic-resync](automatic-resync.md): Resynchronizing without an operator, and the recorded fraction
 - [stragglers](stragglers.md): Stragglers: wait in the readouts, without a credit
+- [mask-rule](mask-rule.md): Triggers that fire for a source that cannot take them
 
 ## Event building and the network
 
@@ -77,6 +78,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [storage-window](storage-window.md): Assigning no more events than the disks can take
 - [storage-budget](storage-budget.md): Busy before the disks are full
 - [storage-recovery](storage-recovery.md): Storage recovery without a table of batches
+- [formatted-disks](formatted-disks.md): A directory is a disk only if a command says so
 
 ## Transfer and audit
 

@@ -10,8 +10,6 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 
 ## Could lose data
 
-- A node that returns after a relocation deletes its copy even if both new holders have lost theirs. [operations]
-- After `restore-log`, an old etcd disk whose generation came from a clock that was ahead wins the next cold start. [operations]
 - `check_retirements` takes a storage node that still fetches the ledger as healthy. A retired node without event files is not started again, although it may hold the only complete ledger. [operations]
 - Neither an alarm nor a retirement covers the summaries of retired runs that an empty disk has yet to fetch. [operations]
 - A cold start does not wait for a node whose retirement is incomplete, although `restore-log` needs its archive. [coldstarts]
@@ -24,7 +22,6 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - A watchdog that dies is not restarted. A later kill of the launcher then ends the readouts. [sources]
 - The trigger node reads records only with `TALVIK_OK`, so those that a plug-in holds at a power loss are not read. [generations]
 - The example's source connects only at `START` and `JOIN`. A power loss between its `START` and the trigger's leaves that link dead for the run. [exports]
-- `confirm_loss` ignores an unreachable retired node, which may hold the only copies. [deletion]
 
 ## Could give a wrong answer
 
@@ -52,7 +49,6 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - Seen: `replay` of a destination whose streams are all reduced exits with 0 after 0 events. [connectors]
 
 **Readers and transfer**
-- Seen: `good-blocks DESTINATION/run-N/records` lists a block that was transferred without lost events. [results]
 - `good-blocks DESTINATION` silently omits a complete run whose `blocks/` or `run.json` is absent. [results]
 - Seen: if only `blocks/` is restored at a destination, `complete.json` appears without the stream files. [receipts]
 - `copy --to` an existing copy compares only the run's start, so it may accept another history of the run. [backups]
@@ -78,6 +74,7 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - Seen: `stall` or the dead time names a manager while etcd is full or storage links are overloaded, and the trigger node while a source's `STOP` is pending. [maintenance, commands, readers]
 - `standby_cut_off` compares counts, so a dead filter hides a standby that lacks the trigger. It can take 66 s. [supervision]
 - A restarted storage node raises `trigger_record_uncopied` if reading its copies takes over 5 s. [receipts]
+- Seen: four failovers within 0.2 s, each to a manager that had just restarted, raise no `frequent_failover`. [the port of `reports/frequent_failover_missed`]
 
 ## Could stop or slow the cluster
 

@@ -5,10 +5,10 @@ named after the tester's part. CI ran the 13 of open bugs, as expected failures.
 
 | Option | Cost | Verdict |
 |---|---|---|
-| Run all scripts in CI as they are | Most sleep for 20 to 60 s, so roughly 4 hours of cluster time. They assume an idle host | Too slow, and any one could block CI |
+| Run all scripts in CI as they are | Most sleep for 20 to 60 s, so an estimated 4 hours of cluster time. They assume an idle host | Too slow, and any one could block CI |
 | Put one adapter under them | The same times and sleeps | Rejected |
 | Drop each script whose fix names a test | None | Rejected: many such tests check only one cause, with a fake peer |
-| Compare each verdict with the test's assertions, and port the rest | 91 scripts became `tests/regressions` | Chosen |
+| Compare each verdict with the test's assertions, and port the rest | 91 scripts became 86 cases, which take 14 minutes of cluster time | Chosen |
 
 **Method.** A program joined each script with its entry in [bugs/](bugs/) and the tests that the entry names. I read each script's claim and verdict beside
 the assertions of those tests (the first 1,300 characters of each; not the fixtures that they call). A script was dropped if a test sets up the same fault and
@@ -17,6 +17,19 @@ asserts the same result: on real processes, in the simulator, or on the real cla
 
 The ports wait for conditions instead of sleeping, and compare times with the client's own clock or the hardware's log. Sleeps remain only as the length of a fault.
 8 scripts assert a throughput, a latency or a growth, or need hundreds of processes. They are on the same harness, but CI runs only the unit tests of their causes.
+
+**Do the ports find their bugs?** A port that waits for conditions can miss its race, so I ran them against two old builds, 96d4b4e and cb008dd9.
+44 cases failed at the step that checks their bug. The others passed, or failed in their setup. Most of their bugs came and went between those commits,
+but I did not build a commit for each, so they have not been seen to fail. `test_mark_the_old_answers_of_a_resumed_manager` passed on 96d4b4e, which has its bug;
+it has since got twice the trials and the script's delay. All cases pass on two cores.
+
+**What went wrong.**
+- My first port of `replaced_manager_denies_run_in_lists` paused the storage node instead of cutting it off. I replaced it by the script's partition, with which it fails on cb008dd9.
+- To make an etcd member lag, I dropped its packets and killed its peers. Its log still had the last commit, probably because their closed sockets went on retransmitting. The test now kills that member.
+- Four managers that each lived for under 0.1 s raised no `frequent_failover`. The script's managers lived for seconds, and so do the test's. That is a [lead](leads.md).
+
+**Deleted guesses.** 48 scripts tested a guess that a rule has since replaced: the vote on fragments, the recorded mounts, or the detection of edits.
+Their rows name the rule's tests for that fault, which mostly expect another result than the script did.
 
 `git show 35c09291:tests/reproductions/SCRIPT.py` gives a script, and `SCRIPT.md` its promise, figures and cause. The entries of [bugs/](bugs/) still use these names.
 The testers' leads are in [leads.md](leads.md), and their reviews of changed tests in [bugs/test-reviews-by-testers.md](bugs/test-reviews-by-testers.md).

@@ -629,6 +629,8 @@ class Checker:
             )
             if 0 < (start_delay := self.origins.get(run, 0) - start_time) <= 10**9:
                 accounted += start_delay
+            # A run with a duration has no later time, however late the status shows its stop.
+            running_times[run] = min(running_times[run], self.runs[run].duration or math.inf)
             if running_times[run] - accounted > COMMAND_MARGIN * max(1, interval_counts[run]):
                 message = (
                     f"run {run} was running for {running_times[run] / 1e9:.2f} s of wall time; "

@@ -1011,7 +1011,8 @@ def check_documents(checker):
             missing = [
                 key
                 for key in expected - actual
-                if key[0] and key[1].split()[0] not in TRANSFER_COMMANDS
+                if key[0]
+                and key[1].removeprefix("prepare ").split()[0] not in TRANSFER_COMMANDS
             ]
             if missing or actual - expected:
                 checker.add_violation("C8 log", f"absent {missing}, surplus {actual - expected}")

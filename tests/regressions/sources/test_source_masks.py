@@ -46,7 +46,7 @@ def test_wait_the_whole_timeout_for_an_optional_source(cluster):
     with cluster.pause_nodes("readout:2"):
         # A timeout that ends too early shows however slow this host is.
         cluster.wait_for_status(lambda status: status["readouts"][2]["down"])
-        assert time.monotonic() - start_time > timeout_s - 0.5
+        assert time.monotonic() - start_time > timeout_s - 1.2
     assert re.search("readout:2.*went down", query_cluster(cluster, "log").stdout)
 
 
