@@ -61,7 +61,8 @@ Three things did not come free.
 - Readers must find the batches without reading a 10-hour ledger. The summary's relocation spans already say "this file places batches in this range", so raw batches are listed there.
   That also solves the previous point.
 
-A readout repeats a batch each second until the manager confirms its commit. Nothing deduplicates in the cluster; readers skip a batch whose contents repeat.
+A readout repeats a batch each second until the manager confirms its commit. It changes the filter only after 1, 2, 4 and so on seconds: each further filter
+writes a further copy, and 400 copies of 1 MiB a second would swamp a storage that is merely slow. Nothing deduplicates in the cluster; readers skip a batch whose contents repeat.
 The manager, not the filter, asks a readout for the desynchronized fragments of an outcome: it does so once for the winning attempt, on the connection that later carries the release.
 That request is lost if the connection breaks just then, and the fragments with it. The event is still declared incomplete.
 

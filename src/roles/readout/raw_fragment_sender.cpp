@@ -26,7 +26,9 @@ Time RawFragmentSender::send_due_batch(const ManagerStatus& status, Time now) {
     return *send_time_ + kWriteInterval;
   const RawFragmentQueue::Batch& batch = queue_.close_oldest_batch();
   const ByteView payload = batch.fragments;
-  if (sent_contents_) ++next_filter_;
+  // Each further filter writes a further copy, so a slow storage must not get one each second.
+  retry_count_ = sent_contents_ ? retry_count_ + 1 : 0;
+  if (std::has_single_bit(retry_count_)) ++next_filter_;
   sent_contents_ = {status.run, source_, batch.fragment_count,
                     static_cast<uint32_t>(payload.size()), compute_crc64(payload)};
   const uint16_t filter = *std::next(filters_.begin(), next_filter_ % std::ssize(filters_));

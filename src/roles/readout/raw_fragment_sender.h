@@ -29,6 +29,7 @@ class RawFragmentSender {
   RawFragmentQueue queue_;
   std::set<uint16_t> filters_;  // The connected ones.
   uint16_t next_filter_;
+  uint32_t retry_count_ = 0;
   std::optional<RawContents> sent_contents_;  // Of the oldest batch.
   std::optional<Time> send_time_;
 };

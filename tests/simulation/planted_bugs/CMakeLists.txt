@@ -114,6 +114,10 @@ talvik_plant_race_bug(no_majority_stamp roles/filter/block_builder.cpp
 talvik_plant_race_bug(unproven_events roles/trigger/device/evidence_collector.cpp
   "find_agreed_end(answers, counted, max_stamp_ns)" "find_agreed_end({}, counted, max_stamp_ns)"
   DecideEveryFiredEventAfterPowerLoss "unbalanced")
+# A run stops before the readouts have saved the fragments beyond its count.
+talvik_plant_race_bug(unsaved_tail roles/manager/sources/raw_batch_recorder.cpp
+  "saved_run == ledger_.run" "saved_run <= ledger_.run"
+  SaveTailAcrossFailover "lost tail")
 # START is repeated although the readouts hold fragments of the run.
 talvik_plant_race_bug(repeated_start roles/trigger/device/hardware_driver.cpp
   "if (!may_send_start(now))" "if (!may_send_start(now) && false)"
