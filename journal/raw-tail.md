@@ -73,3 +73,20 @@ Every stop now takes one more round trip to the readouts. With a lower bound it 
 
 - I applied the count of an earlier trigger process only at the very end, to keep the chain of stamps simple. Seed 789 then waited two source timeouts in a row, and failed `no progress`.
   It now applies as soon as the agreement stalls, and ends the agreement, because the stamps of those events are unknown.
+- I took two failing race tests for noise, because the stop's new round trip shifts the simulator's random numbers. One was a real fault near its limit: for 300 ms after a resync,
+  the hold of a broken source was charged to the resync (0.80 s against a limit of 0.8 s, and 0.73 s before the shift). That is fixed.
+
+## Tests
+
+Of 14,000 seeds from 5,000, one failed: seed 10583, whose checker asked a readout for a fragment beyond the final count, which that readout had just saved raw.
+`fragment_agreement_test`, `raw_tail_race_test` and `tests/cluster/test_raw_tail.py` are new. The planted bugs `unsaved_tail` and `unproven_events` show that the checkers notice a lost tail
+and an omitted agreed trigger. Two scripts expected exactly 6,000 outcomes, which only a guess could give. Their tests expect the lower count, the flag and the raw fragments.
+
+| Script | Test in `test_raw_tail.py` |
+|---|---|
+| `jump_of_one_counter_omits_trigger` | `test_mark_count_and_save_further_fragments_after_power_loss[one_counter_jumps]` |
+| `recorded_jump_adds_event` | The same, `[both_counters_jump]` |
+| `miscounted_block_is_certain` | The same, `[last_trigger_leaves_nothing]` |
+| `restart_after_small_jump_adds_events` | `test_flag_blocks_and_add_no_event_after_counter_jump_without_records` |
+
+No tail of production size has been saved; the largest in a test has about 2,000 small fragments.

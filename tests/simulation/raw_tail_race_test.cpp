@@ -99,6 +99,32 @@ TEST_P(RawTailRace, SaveDisagreeingFragmentsOfCountedEvents) {
   }
 }
 
+TEST_P(RawTailRace, RestoreRawBatchOfLedgerFileWhoseEventsArePruned) {
+  start_hardware({"trigger.rate=500Hz", "manager.commit_interval=2ms"});
+  const EventNumber missed_trigger = get_hardware_run().get_next_event() + 10;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == 1 && event == missed_trigger;
+  };
+  for (int second = 0; second < 120 && entries.size() < 2 * kLedgerFileEntries + 200; ++second)
+    simulator.run_for(1s);
+  get_hardware().should_miss_trigger = nullptr;
+  const LuminosityBlockPrune prune =
+      cluster->get_checker().get_storage().get_possible_prunes().back();
+  execute_command(*cluster, {.kind = Command::kPruneBlocks,
+                             .run = 1,
+                             .force = true,
+                             .pruned_blocks = prune,
+                             .recorded_blocks = {.run_id = "run",
+                                                 .block_count = prune.block_count,
+                                                 .event_count = 1,
+                                                 .end_event = prune.end_event,
+                                                 .prunable_end = prune.end_event}});
+  ASSERT_EQ(get_records<LuminosityBlockPrune>().size(), 1);
+  restart_node({Role::kStorage, get_records<RawBatch>().at(0).storage_nodes[0]},
+               StopMode::kEmptyDisk);
+  finish_test();
+}
+
 TEST_P(RawTailRace, SaveNothingRawInHealthyRun) {
   start_hardware();
   wait_for_events(1000);
