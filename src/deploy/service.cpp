@@ -44,6 +44,7 @@ Deployment deploy_service(const Config& config, const ServiceOptions& options, C
     throw InputError(fmt::format("--data conflicts with data_directory={} of host {}",
                                  hosts.front().data_directory.string(), hosts.front().address));
   }
+  if (options.host.empty()) format_new_local_cluster(config);
   return deploy_hosts(config, options.file, hosts);
 }
 

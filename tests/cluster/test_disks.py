@@ -108,6 +108,16 @@ def test_continue_a_run_once_the_trigger_has_a_disk(cluster, has_new_machine: bo
                  *(["--allow-lost-trigger-record"] if has_new_machine else []))
 
 
+def test_start_no_run_without_the_disk_of_the_trigger(cluster) -> None:
+    cluster.run({"trigger.duration": "200ms"})
+    disk = unmount_disk(cluster, "trigger-0")
+    result = cluster.call("run", cluster.scenario_path, "--data", cluster.data_directory,
+                          check=False)
+    assert result.returncode == 2 and "talvik format trigger:0" in result.stderr
+    disk.rename(cluster.data_directory / "trigger-0")
+    cluster.audit()
+
+
 def test_name_the_command_for_which_a_cold_start_waits(cluster) -> None:
     def has_advice() -> bool:
         result = cluster.call("status", "--config", cluster.config_path, "--timeout", "2s",
@@ -212,15 +222,21 @@ def test_restore_the_log_only_between_current_disks(cluster, uses_running_nodes:
 
 
 @pytest.mark.parametrize("has_mount_point", [False, True])
-def test_format_a_local_cluster_only_if_all_of_it_is_new(cluster, has_mount_point: bool) -> None:
+@pytest.mark.parametrize("subcommand", ["node", "up"])
+def test_format_a_local_cluster_only_if_all_of_it_is_new(cluster, subcommand: str,
+                                                         has_mount_point: bool) -> None:
     path = cluster.write_scenario({"cluster.data_directory": cluster.data_directory, "host": [
         {"address": f"{create_host_network()}.2",
          "nodes": ["trigger", "readout", "filter", "manager", "storage", "etcd"]}],
         "node": [{"target": "storage:1", "failure_domain": "other"}]})
     if has_mount_point:
         (cluster.data_directory / "etcd-2").mkdir(parents=True)
-    cluster.spawn("node", "storage", "--config", path, "--id", 0)
-    cluster.wait_for_output("started")
+    if subcommand == "node":
+        cluster.spawn("node", "storage", "--config", path, "--id", 0)
+        cluster.wait_for_output("started")
+    else:
+        cluster.spawn("up", path, "--foreground")
+        wait_until(lambda: cluster.find_node("storage:0"))
     assert len(list(cluster.data_directory.glob("*/identity"))) == (0 if has_mount_point else 6)
 
 
