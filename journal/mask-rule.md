@@ -90,6 +90,7 @@ The ledger lists the missing source for each of those events, they are stored wh
 
 The history checker's `F10 hold_with_trigger_fault` showed this with the generator too (`starved`, seed 771192, on 35c09291: 683 triggers up to 1.48 s after the trigger node and a readout were paused together).
 After a hang, the generator makes up the triggers that hardware would have fired within its credit, with their past times. That is the product, so the generator has the same limit now.
+That seed and three more of `starved` then showed no `F10`.
 
 ### A test trigger on a busy level
 

@@ -278,7 +278,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   }
   // No other filter would do better with a node that the manager cannot hear either.
   const auto is_responsive = [&](NodeId node) {
-    return node.role == Role::kReadout ? sources_.has_recent_status(node.index, now)
+    return node.role == Role::kReadout ? sources_.is_responsive(node.index, now)
                                        : !storage_.is_congested(now);
   };
   if (ledger_.is_run_open() && !is_adopting_ &&
@@ -337,15 +337,6 @@ void ActiveManager::write_entry(Time now) {
 }
 
 ManagerStatus ActiveManager::create_status(Time now) const {
-  const EventNumber next_trigger = find_next_trigger(ledger_, trigger_.status);
-  std::vector<SourceId> masked_sources = ledger_.get_masked_sources(next_trigger);
-  // Until the trigger has reported, it may be beyond the end of any mask. It must not skip a
-  // readout that the events need again.
-  if (trigger_.status.run != ledger_.run) {
-    std::erase_if(masked_sources, [&](SourceId source) {
-      return ledger_.find_mask_end(source, next_trigger) != SourceMask::kOpen;
-    });
-  }
   const EventNumber fired_end = clock_.get_fired_end();
   return {.epoch = replica_.get_head().epoch,
           .position = ledger_.position,
@@ -358,7 +349,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .decided_below = ledger_.decided_below,
           .released = ledger_.get_release_state(),
           .down_sources = ledger_.down_sources,
-          .masked_sources = std::move(masked_sources),
+          .masked_sources = list_open_masks(ledger_, find_next_trigger(ledger_, trigger_.status)),
           .unneeded_sources = list_unneeded_sources(ledger_),
           .serving_sources = sources_.list_serving_sources(now),
           .probed_sources = sources_.get_probed_sources(),
@@ -376,7 +367,7 @@ void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(ledger_, status.run_time,
                                      status.trigger.emplace(create_trigger_control(ledger_)), now);
   status.trigger->confirmed_age = now - replica_.get_confirmation_time();
-  recovery_.fill_control(*status.trigger, trigger_.status);
+  recovery_.fill_control(*status.trigger);
   status.trigger->storage_limit = storage_.get_trigger_limit(
       progress_.mean_event_bytes, clock_.get_event_age(ledger_.decided_below, now), now);
   transport_.send(kTriggerId, status);

@@ -59,7 +59,7 @@ bool RawBatchRecorder::may_stop_run(Time now) const {
         !ledger_.is_masked(source, ledger_.decided_below))
       return false;
     if (now < progress_time_ + settings_.source_timeout &&
-        (sources_.has_recent_status(source, now) || sources_.is_awaiting_first_status(source, now)))
+        (sources_.is_responsive(source, now) || sources_.is_awaiting_first_status(source, now)))
       return false;
   }
   return true;

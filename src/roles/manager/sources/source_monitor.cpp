@@ -105,7 +105,7 @@ void SourceMonitor::restart_timeouts(Time now) {
   for (Source& source : sources_) source.contacts = SourceContacts(now);
 }
 
-bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
+bool SourceMonitor::is_responsive(SourceId source, Time now) const {
   return sources_[source].has_reported_within(get_overdue_time(), now) ||
          sources_[source].contacts.has_filter_contact_within(
              2 * get_contact_probe_interval(settings_.members.filter_count), now);

@@ -79,7 +79,7 @@ class SourceMonitor {
   /// True if a mask of `source` has begun, and earlier events still need that source.
   bool has_backlog_before_mask(SourceId source) const;
   /// False once a report of `source` is overdue, unless a filter reaches its readout.
-  bool has_recent_status(SourceId source, Time now) const;
+  bool is_responsive(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
   /// The same, advanced by the events that have fired since its report, if that is recent.
   EventNumber estimate_resolved_below(SourceId source, Time now) const;

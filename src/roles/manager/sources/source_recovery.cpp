@@ -81,9 +81,8 @@ void SourceRecovery::collect_reset(const TriggerStatus& trigger, Duration run_ti
     spdlog::info("the resync waits for {}", format_busy_cause(*cause));
 }
 
-void SourceRecovery::fill_control(TriggerControl& control, const TriggerStatus& trigger) const {
-  (operator_unmask_.has_request() ? operator_unmask_ : unmask_)
-      .fill_control(control, find_next_trigger(ledger_, trigger));
+void SourceRecovery::fill_control(TriggerControl& control) const {
+  (operator_unmask_.has_request() ? operator_unmask_ : unmask_).fill_control(control);
   // The hold begins with SourceChange::kDown, which ends the trigger's wait for that credit.
   for (const SourceId source : ledger_.down_sources) {
     control.failed_sources.push_back(

@@ -29,7 +29,7 @@ class SourceRecovery {
   /// collect_resync.
   void collect_reset(const TriggerStatus& trigger, Duration run_time, Records& records);
   /// Sets `failed_sources`, `unmask_sources` and `unmask_id`.
-  void fill_control(TriggerControl& control, const TriggerStatus& trigger) const;
+  void fill_control(TriggerControl& control) const;
 
  private:
   /// The context of `collect_step`.

@@ -20,13 +20,8 @@ UnmaskHandshake::State UnmaskHandshake::request_credit(const std::vector<SourceI
   return now - start_time_ < kTimeout ? State::kWaiting : State::kTimedOut;
 }
 
-void UnmaskHandshake::fill_control(TriggerControl& control, EventNumber next_trigger) const {
+void UnmaskHandshake::fill_control(TriggerControl& control) const {
   control.unmask_sources = sources_;
-  // `next_trigger` may lag behind the end of a mask.
-  for (const SourceId source : ledger_.get_masked_sources(next_trigger)) {
-    if (ledger_.find_mask_end(source, next_trigger) != SourceMask::kOpen)
-      control.unmask_sources.push_back(source);
-  }
   control.unmask_id = sources_.empty() ? 0 : id_;
 }
 

@@ -23,8 +23,8 @@ class UnmaskHandshake {
   /// Call it once no unmask waits or is being committed.
   void clear_request() { sources_.clear(); }
   bool has_request() const { return !sources_.empty(); }
-  /// Sets `unmask_sources` and `unmask_id`. `next_trigger` is that of find_next_trigger.
-  void fill_control(TriggerControl& control, EventNumber next_trigger) const;
+  /// Sets `unmask_sources` and `unmask_id`.
+  void fill_control(TriggerControl& control) const;
 
  private:
   const LedgerState& ledger_;
