@@ -20,9 +20,10 @@ class DeadTimeRace : public HardwareFixture {
   static bool has_hardware() { return GetParam() % 2 == 1; }
 
   /// The credit lasts for about 1 s.
-  void prepare_cluster() {
-    start_cluster({"trigger.rate=2kHz", "readout.buffer_size=200kB", "manager.source_timeout=60s"},
-                  {}, has_hardware() ? std::optional(HardwareSettings{}) : std::nullopt);
+  void prepare_cluster(std::vector<std::string> settings = {}) {
+    settings.insert(settings.end(), {"trigger.rate=2kHz", "readout.buffer_size=200kB",
+                                     "manager.source_timeout=60s"});
+    start_cluster(settings, {}, has_hardware() ? std::optional(HardwareSettings{}) : std::nullopt);
     stop_run();
   }
 
@@ -407,7 +408,7 @@ TEST_P(HardwareDeadTimeRace, CountMissedPauseInOverloadAsPaused) {
 }
 
 TEST_P(HardwareDeadTimeRace, KeepPauseOfOutageThatEndsWithTriggers) {
-  prepare_cluster();
+  prepare_cluster({"trigger.silence_timeout=5s"});  // The credit must grow without a reading.
   send_command(Command::kStart);
   simulator.run_for(1s);
   get_faults().on_counters = [](talvik_trigger_counters&, int& result) { result = TALVIK_PENDING; };
