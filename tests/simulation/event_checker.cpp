@@ -411,6 +411,10 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
     simulator_.require(fragment.flags != kFragmentReleased || is_decided(response.run, event),
                        "release before commit: source={} released run={} event={}", source,
                        response.run, event);
+    // check_raw_tail covers the fragments beyond the final count.
+    const RunHistory& run = runs_.back();
+    if (response.run == get_run() && run.is_count_lower_bound && event >= run.reserved_end)
+      continue;
     if (is_decided(response.run, event) || is_masked(source, event) ||
         is_faulty(hardware_, source, response.run, event) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
