@@ -18,12 +18,13 @@ TRIGGER_COUNT = 1000
 SOURCE_COUNT = 2
 
 
-def start_run(cluster, detector, **faults):
+def start_run(cluster, detector, rate_hz=500, **faults):
     """See tests/plugins/miscounting_detector.cpp for `faults`."""
     cluster.environment["DETECTOR_DIRECTORY"] = str(detector.build_directory)
     for name, value in faults.items():
         cluster.environment[f"DETECTOR_{name.upper()}"] = str(value)
-    cluster.up({**detector.start("--sources", SOURCE_COUNT), "cluster.readouts": SOURCE_COUNT,
+    cluster.up({**detector.start("--sources", SOURCE_COUNT, rate_hz=rate_hz),
+                "cluster.readouts": SOURCE_COUNT, "trigger.rate": rate_hz,
                 "trigger.plugin": PLUGIN, "fragments.plugin": PLUGIN, "trigger.duration": "10min",
                 "manager.source_timeout": "4s"})
     cluster.control("start")
@@ -69,6 +70,17 @@ def test_mark_count_and_save_further_fragments_after_power_loss(
     expected = {(source, times_ns[event]) for event in range(event_count, TRIGGER_COUNT)
                 for source in range(SOURCE_COUNT) if event != faults.get("lost_event")}
     assert expected <= {fragment[:2] for fragment in list_raw_fragments(cluster.data_directory)}
+    check_lower_bound(cluster, cluster.data_directory)
+
+
+def test_save_tail_of_several_batches(cluster, detector):
+    start_run(cluster, detector, rate_hz=20_000, count_end=500, lost_event=500)
+    assert wait_for_stop(cluster)["triggered"] == 500
+    fragments = list_raw_fragments(cluster.data_directory)
+    assert sum(len(payload) for _, _, payload in fragments) > SOURCE_COUNT * 2**21
+    assert [fragment[:2] for fragment in fragments] == [
+        (source, time_ns) for source in range(SOURCE_COUNT)
+        for time_ns in read_trigger_times(detector)[501:]]
     check_lower_bound(cluster, cluster.data_directory)
 
 
