@@ -645,7 +645,7 @@ def check_command_results(checker):
 def check_masks(checker):
     """Only a command or the failure of an optional source changes a mask, and a drained filter gets
     no event."""
-    masked, drained = set(), {}
+    masked, commanded_starts, drained = set(), set(), {}
     operator_masks, scheduled_ends = {}, {}  # Each maps a source to (run, event).
     optional_sources = {0, 1, 2} if "optional" in checker.record.profile else set()
     ended_run = 0
@@ -654,6 +654,7 @@ def check_masks(checker):
         ended_run = max(
             [ended_run, *(r.run for r in entry.records if r.kind == "state" and r.state >= 3)]
         )
+        unmasked_sources = {r.source for r in entry.records if r.kind == "source" and r.change == 4}
         for item in entry.records:
             if item.kind == "source" and item.change >= 3:
                 source, key = item.source, (item.run, item.event)
@@ -661,8 +662,8 @@ def check_masks(checker):
                 has_command = any(words[1:] == [f"readout:{source}"] for words in commands)
                 operator_start = operator_masks.get(source, (math.inf,))
                 if item.change == 5:
-                    scheduled_ends[source] = key
-                    is_allowed = has_command
+                    scheduled_ends[source] = min(scheduled_ends.get(source, key), key)
+                    is_allowed = has_command or source in unmasked_sources
                 elif has_command:
                     is_allowed = True
                     if name == "unmask":
@@ -670,12 +671,16 @@ def check_masks(checker):
                         scheduled_ends.pop(source, None)
                     elif ["mask", f"readout:{source}"] in commands:
                         operator_masks[source] = min(operator_start, key)
+                        commanded_starts.add(key)
                 elif name == "unmask" and source in scheduled_ends and (
                     key >= scheduled_ends[source] or ended_run >= scheduled_ends[source][0]
                 ):
                     is_allowed = True
                     operator_masks.pop(source, None)
                     del scheduled_ends[source]
+                elif name == "mask" and source in unmasked_sources and key in commanded_starts:
+                    is_allowed = True  # The unmask has cancelled this later mask of an operator.
+                    operator_masks[source] = min(operator_start, key)
                 elif name == "mask" and key == operator_start:
                     is_allowed = True  # An automatic unmask has cancelled this later mask.
                 else:
