@@ -62,7 +62,6 @@ The first has a test on a made-up sysfs directory.
 | A lost SYN is repeated after 1 s | `TCP_TIMEOUT_INIT` in `include/net/tcp.h` | Hence a readout's 15 short dials. Each lasts up to 50 ms, so over a longer round trip they all fail, and delay the connection by about 0.9 s |
 | etcd refuses writes at its quota | `applierV3Capped` in `etcdserver/apply.go` | Also the write that would trim the log, because it puts `head`. The alarm stays until the next cold start. Not run |
 | A failed recovery of the trigger record can be repeated | `src/trigger/record_recovery.cpp` | The repetition finds the run's directory, and so forgets that the disk was new. The ledger's count still reveals a lost record |
-| The lineage needs no directory sync after each luminosity block | The same file | A power loss can bring back a lower `confirmed_block_count`, which only hides more of a superseded record |
 | ECONNREFUSED means that nothing listens | `icmp_err_convert` in `net/ipv4/icmp.c` | A firewall that rejects with "port unreachable" gives it too. The trigger then disconnects a readout that was only silent, which costs dead time until it redials |
 
 ## True
@@ -88,7 +87,7 @@ The first has a test on a made-up sysfs directory.
 | Pages that `sendfile` still refers to change only after their events are committed, and the manager ignores a report that overlaps those | sendfile(2); `ChunkPool::release_below`, `Scheduler::find_or_adopt_block` |
 | `SO_RCVLOWAT` grows the receive buffer, up to the maximum of `tcp_rmem`, without locking it; a lower value does not shrink it | `tcp_set_rcvlowat` in `net/ipv4/tcp.c` |
 | 6.1 has `tcpi_data_segs_in` and `tcpi_data_segs_out` | `include/uapi/linux/tcp.h` |
-| After a failed sync, the trigger record, the lineage and the ledger archive are written again, and staged batches are refused | `src/trigger/recorder.cpp`, `src/storage/` |
+| After a failed sync, the trigger record and the ledger archive are written again, and staged batches are refused | `src/trigger/recorder.cpp`, `src/storage/` |
 | io_uring, which only `bench/prototypes/pull_variants.cpp` uses: a receive with `MSG_WAITALL` is short only at a close or an error, and a multishot one ends without `IORING_CQE_F_MORE`, also at `ENOBUFS` | `io_recv` in `io_uring/net.c` |
 | A failed send posts a completion despite `IOSQE_CQE_SKIP_SUCCESS` | `req_set_fail` in `io_uring/io_uring.h` |
 | `io_uring_get_sqe` fails only on a full queue; 500 peers need at most 1,000 of the 1,024 entries | io_uring_get_sqe(3) |

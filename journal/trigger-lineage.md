@@ -1,5 +1,7 @@
 # A replaced trigger disk that returns
 
+Replaced by [committed checksums](trigger-checksums.md). Readers still apply the lineages of earlier releases.
+
 ## Problem
 
 While commits stall, the trigger records triggers that it may not send yet. If its disk and the active

@@ -4,14 +4,18 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace talvik {
 namespace {
 
 constexpr uint16_t kTypesVersion = 2;
 constexpr uint16_t kUncertaintyVersion = 3;
 constexpr uint16_t kCorrectionsVersion = 4;
+constexpr uint16_t kChecksumVersion = 5;
 
 uint16_t choose_version(const TriggerChunk& chunk) {
+  if (chunk.record_id != 0) return kChecksumVersion;
   if (chunk.corrections != CounterCorrections{} || chunk.uncertainty.vetoed_count > 0)
     return kCorrectionsVersion;
   if (chunk.uncertainty != Uncertainty{}) return kUncertaintyVersion;
@@ -20,7 +24,7 @@ uint16_t choose_version(const TriggerChunk& chunk) {
 
 }  // namespace
 
-void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk) {
+uint64_t append_trigger_chunk(Bytes& output, const TriggerChunk& chunk, uint64_t file_checksum) {
   const uint16_t version = choose_version(chunk);
   Bytes body = encode(chunk);
   if (version >= kTypesVersion) {
@@ -32,14 +36,20 @@ void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk) {
     Encoder(body).write(chunk.corrections);
     Encoder(body).write(chunk.uncertainty.vetoed_count);
   }
+  if (version >= kChecksumVersion) {
+    Encoder(body).write(chunk.record_id);
+    Encoder(body).write(chunk.previous_checksum);
+  }
+  const size_t offset = output.size();
   append_record(output, {kTriggerRecordFormat.magic, version}, body);
+  return compute_crc64(ByteView(output).subspan(offset), file_checksum);
 }
 
-std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
+std::optional<TriggerChunk> read_trigger_chunk(ByteView& input, uint64_t file_checksum) {
   ByteView rest = input;
   std::optional<ByteView> body;
   uint16_t version = 0;
-  while (!body && version < kCorrectionsVersion) {
+  while (!body && version < kChecksumVersion) {
     body = read_record(rest, {kTriggerRecordFormat.magic, ++version});
   }
   Decoder decoder(body.value_or(ByteView()));
@@ -50,10 +60,13 @@ std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
       (version >= kUncertaintyVersion && !decoder.read(chunk.uncertainty)) ||
       (version >= kCorrectionsVersion &&
        !(decoder.read(chunk.corrections) && decoder.read(chunk.uncertainty.vetoed_count))) ||
+      (version >= kChecksumVersion &&
+       !(decoder.read(chunk.record_id) && decoder.read(chunk.previous_checksum))) ||
       !decoder.get_remaining().empty() ||
       (!chunk.types.empty() && chunk.types.size() != chunk.time_offsets.size())) {
     return std::nullopt;
   }
+  chunk.checksum = compute_crc64(input.first(input.size() - rest.size()), file_checksum);
   input = rest;
   return chunk;
 }

@@ -132,12 +132,19 @@ struct TriggerChunk {
   bool replaces_damage = false;    ///< It stands for chunks that were unreadable.
   Uncertainty uncertainty;         ///< Since version 3. That of a block is the sum of its chunks'.
   CounterCorrections corrections;  ///< Since version 4. They hold at the end of the chunk.
+  uint64_t record_id = 0;  ///< Since version 5, and not 0. Differs between runs with one number.
+  /// Since version 5. The `checksum` that the chunk continues, even if that is of a lost file.
+  uint64_t previous_checksum = 0;
+  uint64_t checksum = 0;  ///< Not stored: compute_crc64 of its file, up to the end of the chunk.
 };
 
-void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk);
+/// Returns the checksum of a file with `file_checksum` after the appended record.
+uint64_t append_trigger_chunk(Bytes& output, const TriggerChunk& chunk, uint64_t file_checksum = 0);
 /// Reads the record at the start of `input` and advances `input` past it. Returns `std::nullopt`,
-/// with `input` unchanged, if the record is torn or damaged.
-[[nodiscard]] std::optional<TriggerChunk> read_trigger_chunk(ByteView& input);
+/// with `input` unchanged, if the record is torn or damaged. `file_checksum` covers the bytes
+/// before `input`.
+[[nodiscard]] std::optional<TriggerChunk> read_trigger_chunk(ByteView& input,
+                                                             uint64_t file_checksum = 0);
 
 /// Returns a name such as "run-000001", which every role uses for a run's directory.
 std::string get_run_directory_name(RunNumber run);

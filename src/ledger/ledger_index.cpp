@@ -367,8 +367,14 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
   if (run == nullptr) return;
   const uint32_t block = progress.interval.luminosity_block;
   unclosed_uncertainties_[block] = progress.uncertainty;
-  if (!progress.ends_luminosity_block) return;
   TriggerDetails& details = run->trigger_details;
+  // Blocks have progress in order, which bounds `block` in any valid ledger.
+  if (progress.checksum != 0 &&
+      block < run->luminosity_blocks.size() + unclosed_uncertainties_.size()) {
+    details.checksums.resize(std::max<size_t>(details.checksums.size(), block + 1));
+    details.checksums[block] = progress.checksum;
+  }
+  if (!progress.ends_luminosity_block) return;
   details.start_delay = progress.corrections.start_delay;
   details.start_paused_time = progress.corrections.start_paused_time;
   const uint64_t total = std::max(progress.corrections.paused_vetoed_count, paused_vetoed_count_);

@@ -87,7 +87,10 @@ struct TriggerDetails {
   std::vector<TypeDeadTime> type_dead_times;        ///< Likewise.
   /// Those that a SourceChange has replaced after further blocks were closed, in order.
   std::vector<InitialOutages> replaced_outages;
-  TALVIK_FIELDS(start_delay, block_vetoes, start_paused_time, type_dead_times, replaced_outages)
+  /// Since version 4. The last TriggerProgress::checksum of each block, also of the open ones.
+  std::vector<uint64_t> checksums;
+  TALVIK_FIELDS(start_delay, block_vetoes, start_paused_time, type_dead_times, replaced_outages,
+                checksums)
 
   LuminosityBlockVetoes get_block_vetoes(uint32_t luminosity_block) const;
 };

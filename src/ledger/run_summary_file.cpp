@@ -17,15 +17,19 @@ struct Version2Fields {
 constexpr RecordFormat kRunSummaryFormat{0x52564c54, 2};  // "TLVR"
 // It adds the TriggerDetails. A summary that has none, and needs none, has version 2.
 constexpr RecordFormat kDetailedSummaryFormat{kRunSummaryFormat.magic, 3};
+// It adds TriggerDetails::checksums, unless that is empty.
+constexpr RecordFormat kChecksumSummaryFormat{kRunSummaryFormat.magic, 4};
 
 std::optional<RunIndex> read_summary_record(ByteView& input) {
-  for (RecordFormat format = kDetailedSummaryFormat; format.version > 0; --format.version) {
+  for (RecordFormat format = kChecksumSummaryFormat; format.version > 0; --format.version) {
     const std::optional<ByteView> body = read_record(input, format);
     if (!body) continue;
     Bytes extended(body->begin(), body->end());
     const bool lacks_details = format.version < kDetailedSummaryFormat.version;
     if (format.version < kRunSummaryFormat.version) Encoder(extended).write(Version2Fields{});
     if (lacks_details) Encoder(extended).write(TriggerDetails{});
+    if (format.version == kDetailedSummaryFormat.version)
+      Encoder(extended).write(TriggerDetails{}.checksums);
     std::optional<RunIndex> run = decode<RunIndex>(extended);
     if (run) run->erase_removed_source_outages();  // Earlier releases wrote them.
     if (run && lacks_details) run->lacks_replaced_outages = run->needs_replaced_outages();
@@ -48,8 +52,15 @@ Bytes encode_run_summary(RunIndex run) {
   Bytes body = encode(run);
   const bool has_details =
       run.needs_replaced_outages() || encode(run.trigger_details) != encode(TriggerDetails{});
-  if (!has_details) body.resize(body.size() - encode(TriggerDetails{}).size());
-  append_record(contents, has_details ? kDetailedSummaryFormat : kRunSummaryFormat, body);
+  RecordFormat format = kChecksumSummaryFormat;
+  if (!has_details) {
+    format = kRunSummaryFormat;
+    body.resize(body.size() - encode(TriggerDetails{}).size());
+  } else if (run.trigger_details.checksums.empty()) {
+    format = kDetailedSummaryFormat;
+    body.resize(body.size() - encode(run.trigger_details.checksums).size());
+  }
+  append_record(contents, format, body);
   return contents;
 }
 
@@ -66,7 +77,8 @@ bool is_summary_of(ByteView contents, const RunIndex& run) {
     summary->block_qualities = run.block_qualities;
     summary->masked_rejected_count = run.masked_rejected_count;
   }
-  if (!read_record(contents, kDetailedSummaryFormat))
+  if (!read_record(contents, kDetailedSummaryFormat) &&
+      !read_record(contents, kChecksumSummaryFormat))
     summary->trigger_details.replaced_outages = run.trigger_details.replaced_outages;
   return encode_run_summary(std::move(*summary)) == encode_run_summary(run);
 }

@@ -7,7 +7,8 @@ TriggerProgress TriggerProgress::start_next_block() const {
           .interval = interval.start_next(true),
           .ends_in_pause = ends_in_pause,
           .ends_run = ends_run,
-          .corrections = corrections};
+          .corrections = corrections,
+          .checksum = checksum};
 }
 
 bool TriggerProgress::extends(const TriggerProgress& earlier) const {

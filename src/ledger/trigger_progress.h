@@ -6,6 +6,9 @@
 
 namespace talvik {
 
+/// The first ledger version whose TriggerProgress has a checksum.
+inline constexpr uint16_t kTriggerChecksumVersion = 6;
+
 /// The totals of one luminosity block so far. It replaces the earlier record of that block.
 struct TriggerProgress {
   RunNumber run = 0;
@@ -15,28 +18,35 @@ struct TriggerProgress {
   bool ends_luminosity_block = false;
   bool ends_run = false;
   CounterCorrections corrections;  ///< Since ledger version 5. They hold at the end of `interval`.
+  /// The TriggerChunk::checksum of the last chunk, which an empty block has from the previous one.
+  /// 0 before the first chunk, and before kTriggerChecksumVersion.
+  uint64_t checksum = 0;
 
   /// The bits of the encoded byte that was `ends_run` alone before version 5.
   static constexpr uint8_t kEndsRun = 1;
   /// `corrections` and `uncertainty.vetoed_count` follow, and are not both the default.
   static constexpr uint8_t kHasCorrections = 2;
+  static constexpr uint8_t kHasChecksum = 4;  ///< `checksum` follows, and is not 0.
   bool has_corrections() const {
     return corrections != CounterCorrections{} || uncertainty.vetoed_count > 0;
   }
   void visit_fields(auto&& write) const {
-    const uint8_t flags = (ends_run ? kEndsRun : 0) | (has_corrections() ? kHasCorrections : 0);
+    const uint8_t flags = (ends_run ? kEndsRun : 0) | (has_corrections() ? kHasCorrections : 0) |
+                          (checksum != 0 ? kHasChecksum : 0);
     write(run, interval, uncertainty, ends_in_pause, ends_luminosity_block, flags);
     if (has_corrections()) write(corrections, uncertainty.vetoed_count);
+    if (checksum != 0) write(checksum);
   }
   bool visit_fields(auto&& read) {
     uint8_t flags = 0;
     if (!read(run, interval, uncertainty, ends_in_pause, ends_luminosity_block, flags) ||
-        flags > (kEndsRun | kHasCorrections)) {
+        flags > (kEndsRun | kHasCorrections | kHasChecksum)) {
       return false;
     }
     ends_run = (flags & kEndsRun) != 0;
-    return (flags & kHasCorrections) == 0 ||
-           (read(corrections, uncertainty.vetoed_count) && has_corrections());
+    return ((flags & kHasCorrections) == 0 ||
+            (read(corrections, uncertainty.vetoed_count) && has_corrections())) &&
+           ((flags & kHasChecksum) == 0 || (read(checksum) && checksum != 0));
   }
 
   RecordPosition get_end() const { return get_end_position(interval, ends_luminosity_block); }

@@ -275,7 +275,7 @@ def test_list_no_released_block_with_a_selection_error_after_its_retirement(tran
     wait_until(lambda: list_good_blocks() == expected)
 
 
-# 35c09291 has written complete.json at the retirement already.
+# The complete.json of 35c09291 has `has_all_blocks` already.
 @pytest.mark.parametrize("transferred_runs", ["release-92b5397.tar.xz", "transfer-96d4b4e.tar.xz"],
                          indirect=True)
 def test_allow_manifests_of_a_retired_run_to_move_after_the_upgrade(transferred_runs):
@@ -362,3 +362,27 @@ def test_continue_released_open_run_with_its_configured_menu(faulty_runs):
     cluster.call("audit", destination, "--run", 4)
     prescales = talvik.Run(cluster.data_directory, 5).load_path_counts()["prescale"]
     assert (prescales[:, 0] == 3).all()
+
+
+def list_events_with_times(cluster, trigger_directory):
+    """Reads run 1 with the trigger files of `trigger_directory` alone."""
+    path = cluster.data_directory / "trigger-0/run-000001"
+    for directory in [path, *cluster.data_directory.glob("storage-*/triggers")]:
+        shutil.rmtree(directory)
+    shutil.copytree(trigger_directory / path.name, path)
+    return [int(row["event"]) for row in cluster.read_outcomes()
+            if "trigger_record_lost" not in row["flags"]]
+
+
+def test_read_only_the_confirmed_blocks_of_a_replaced_released_disk(faulty_runs):
+    directory = faulty_runs.directory / "replaced-trigger"
+    assert list_events_with_times(faulty_runs, directory) == list(range(308))
+    lineage_path = directory / "run-000001/lineage"
+    lineage_path.write_bytes(bytes(lineage_path.stat().st_size))
+    assert list_events_with_times(faulty_runs, directory) == []
+
+
+def test_read_no_released_trigger_file_of_another_cluster(faulty_runs):
+    with tarfile.open(ARCHIVE.with_name("release-96d4b4e.tar.xz")) as archive:
+        archive.extractall(faulty_runs.directory / "other")
+    assert list_events_with_times(faulty_runs, faulty_runs.directory / "other/data/trigger-0") == []

@@ -9,6 +9,7 @@ import time
 
 import numpy as np
 
+import run_support
 from harness import BINARY, Cluster, create_fault, wait_until
 from selection_support import find_alarm, stop_run
 
@@ -382,6 +383,79 @@ def test_skip_a_silent_node_when_verifying_copies(cluster: Cluster) -> None:
     stop_run(cluster)
     cluster.wait_for_status(lambda status: status["settled"])
     check_copies_with_silent_node(cluster, run=2)
+
+
+def test_copy_new_files_while_the_search_for_a_lost_one_hangs(cluster: Cluster) -> None:
+    cluster.up(SILENT_NODE_SETTINGS)
+    run_support.take_run(cluster)
+    for name in ("trigger-0", "storage-0/triggers", "storage-1/triggers"):
+        (cluster.data_directory / name / "run-000001/block-000000.tvt").unlink()
+    check_copies_with_silent_node(cluster, run=2)
+
+
+def test_transfer_an_uncopied_block_while_the_trigger_hangs(cluster: Cluster) -> None:
+    cluster.up({"storage.segment_max_age": "200ms"})
+    for directory in cluster.data_directory.glob("storage-*"):
+        (directory / "triggers").touch()  # No copy can be written below a regular file.
+    run_support.start_run(cluster)
+    run_support.wait_for_blocks(cluster, 3)
+    destination = cluster.directory / "tier-0"
+    with cluster.pause_nodes("trigger:0"):
+        start_time = time.monotonic()
+        cluster.call("transfer", destination, "--config", cluster.config_path)
+        assert time.monotonic() - start_time < 10  # The timeout of one request to the trigger.
+    assert list(destination.glob("run-000001/blocks/*.json"))
+
+
+def test_transfer_no_records_while_the_only_copy_with_times_is_unreadable(cluster: Cluster) -> None:
+    # The hanging event keeps the first block undecided until the trigger's disk is replaced.
+    cluster.up({"selection.hang_events": [5], "selection.timeout": "4s", "selection.slots": 3,
+                "readout.buffer_time": "20s", **run_support.NO_RESTARTS})
+    run_support.start_run(cluster)
+    paths = [cluster.data_directory / f"storage-{index}/triggers/run-000001/block-000000.tvt"
+             for index in range(2)]
+    wait_until(lambda: all(path.exists() for path in paths))
+    cluster.kill_nodes("trigger:0")
+    shutil.rmtree(cluster.data_directory / "trigger-0")
+    cluster.start_node("trigger:0")
+    cluster.wait_for_events()
+    stop_run(cluster)
+    cluster.down()
+    paths[0].unlink()
+    original_path = make_unreadable(paths[1])
+    destination = cluster.directory / "tier-0"
+    transfer = ["transfer", destination, "--data", cluster.data_directory,
+                "--allow-lost-trigger-record"]
+    result = cluster.call(*transfer, check=False)
+    assert result.returncode == 1 and "storage-1" in result.stderr
+    assert not (destination / "run-000001/complete.json").exists()
+
+    original_path.replace(paths[1])
+    cluster.call(*transfer)
+    outcomes = talvik.Run(destination, 1).load_outcomes()
+    assert outcomes["trigger_time_ns"][5] > 0
+    assert outcomes["flags"][5] & talvik.Flag.TRIGGER_RECORD_LOST == 0
+
+
+def test_read_no_file_of_another_run_with_the_same_number(cluster: Cluster) -> None:
+    """That is a run that `restore-log` has lost, or one of another cluster."""
+    path = cluster.data_directory / "trigger-0/run-000001"
+    cluster.run({"seed": 1, "trigger.duration": "2s"})
+    other_path = path.rename(cluster.directory / "other-run")
+    shutil.rmtree(cluster.data_directory)
+    expected = take_run(cluster)
+    shutil.rmtree(path)
+    other_path.rename(path)
+    outcomes = talvik.Run(cluster.data_directory, 1).load_outcomes()
+    assert np.array_equal(outcomes["trigger_time_ns"], expected["trigger_time_ns"])
+
+    directories = remove_copies(cluster)
+    assert all("trigger_record_lost" in row["flags"] for row in cluster.read_outcomes())
+    assert query_event(cluster, "--data", cluster.data_directory)["trigger_time_s"] is None
+    cluster.up(SETTINGS)
+    cluster.wait_for_status(lambda status: status["settled"])
+    assert "trigger_record_lost" in query_event(cluster, "--config", cluster.config_path)["flags"]
+    assert not any(map(list_files, directories))
 
 
 def test_query_event_whose_record_only_one_storage_node_has(cluster: Cluster) -> None:

@@ -71,7 +71,7 @@ class DataDirectory {
     });
     ignore_runtime_error([&] { query_outcome(Ledger(source), 1, 20); });
     ignore_runtime_error([&] {
-      query_trigger({source, 1, Ledger(source).find_trigger_origin(1)}, 20);
+      query_trigger({source, read_trigger_index(Ledger(source), 1)}, 20);
     });
   }
 

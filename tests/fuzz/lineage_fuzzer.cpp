@@ -1,30 +1,22 @@
-// The lineage of a trigger record, as a restarted trigger applies and extends it.
+// The lineage of an earlier release, as a restarted trigger applies it.
+#include "format/released_lineage.h"
 #include "fuzz/fuzz_input.h"
 #include "roles/trigger/record/record_recovery.h"
 
 namespace talvik::fuzz {
 namespace {
 
-constexpr uint32_t kBlockCount = 3;
-
 void parse_file(ByteView input) {
   MemoryFileSystem disk;
   disk.create_directories(get_run_directory_name(1));
   disk.open_file(get_trigger_lineage_path(1))->write(0, input);
-  for (uint32_t block = 0; block < kBlockCount; ++block) {
-    disk.open_file(get_trigger_record_path(1, block));
-  }
-  const RecordOrigin origin{.run = 1, .previous_incarnation = 1, .incarnation = 2};
-  const TriggerLineage stored = parse_lineage_file(input);
-  const uint32_t expected_count = stored.is_superseded_by(origin.previous_incarnation)
-                                      ? std::min(stored.confirmed_block_count, kBlockCount)
-                                      : kBlockCount;
-  check_invariant(recover_record(disk, origin).file_sizes.size() == expected_count);
-  disk.lose_power();
-  const TriggerLineage extended =
-      parse_lineage_file(disk.get_files().at(get_trigger_lineage_path(1))->contents);
-  check_invariant(std::ranges::count(extended.incarnations, origin.incarnation) > 0 &&
-                  !extended.is_superseded_by(origin.previous_incarnation));
+  Bytes contents;
+  append_trigger_chunk(contents, {.run = 1, .interval = {.end_time = 1s}});
+  disk.open_file(get_trigger_record_path(1, 0))->write(0, contents);
+  const RecoveredRecord record =
+      recover_record(disk, {.run = 1, .previous_incarnation = 1, .incarnation = 2});
+  const bool is_valid = count_released_blocks(input, 1) == kAllLuminosityBlocks;
+  check_invariant(record.is_missing != is_valid && record.chunks.empty() != is_valid);
 }
 
 }  // namespace

@@ -100,8 +100,8 @@ TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
 TRIGGER_CHUNKS = {1: TRIGGER_CHUNK, 2: TRIGGER_CHUNK_2, 3: {**TRIGGER_CHUNK_2, **UNCERTAINTY},
                   4: {**TRIGGER_CHUNK_2, **UNCERTAINTY, "corrections": CORRECTIONS}}
-LATEST_VERSIONS = {b"TLVT": 4, b"TLVX": 3}
-LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
+TRIGGER_CHUNKS[5] = {**TRIGGER_CHUNKS[4], "record_id": "Q", "previous_checksum": "Q"}
+LATEST_VERSIONS = {b"TLVT": 5, b"TLVX": 3}
 SOURCE_COUNTS = [{"source": "H", "event_count": "Q"}]
 STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU,
                  "changes": [PRESCALE_CHANGE], "change_starts": ["Q"],
@@ -135,8 +135,8 @@ def compute_crc32c(data):
     return ISAL.crc32_iscsi(data, len(data), 0xFFFFFFFF) ^ 0xFFFFFFFF
 
 
-def compute_crc64(data):
-    return ISAL.crc64_ecma_refl(0, data, len(data))
+def compute_crc64(data, previous=0):
+    return ISAL.crc64_ecma_refl(previous, data, len(data))
 
 
 class Decoder:
@@ -148,9 +148,10 @@ class Decoder:
         if schema is TRIGGER_PROGRESS:
             progress = self.read_value(dict(schema))
             flags = progress.pop("flags")
-            require(flags < 4, f"flags={flags}")
+            require(flags < 8, f"flags={flags}")
             return {**progress, "ends_run": bool(flags & 1),
-                    "corrections": self.read_value(CORRECTIONS) if flags & 2 else None}
+                    "corrections": self.read_value(CORRECTIONS) if flags & 2 else None,
+                    "checksum": self.read_value("Q") if flags & 4 else None}
         if isinstance(schema, dict):
             return {name: self.read_value(field) for name, field in schema.items()}
         if isinstance(schema, list):
@@ -269,18 +270,13 @@ def read_ledger(directory):
 
 
 def read_trigger_chunks(path, may_be_torn):
-    for body, version in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn):
-        yield Decoder(body).read_last_value(TRIGGER_CHUNKS[version])
-
-
-def read_lineage(run_directory):
-    """Yields the lineage of the run, if it has one."""
-    path = run_directory / "lineage"
-    if path.exists() and path.stat().st_size:
-        bodies = list(read_bodies(path.read_bytes(), 0, b"TLVG", may_be_torn=False))
-        require(len(bodies) == 2 and bodies[0] == bodies[1], "the lineage is not two equal records")
-        yield {"run": int(run_directory.name.removeprefix("run-")),
-               **Decoder(bodies[0][0]).read_last_value(LINEAGE)}
+    """Each chunk has the `checksum` of the file up to its end."""
+    data = path.read_bytes()
+    offset = checksum = 0
+    for body, version in read_bodies(data, 0, b"TLVT", may_be_torn):
+        start, offset = offset, offset + 14 + len(body)
+        checksum = compute_crc64(data[start:offset], checksum)
+        yield {**Decoder(body).read_last_value(TRIGGER_CHUNKS[version]), "checksum": checksum}
 
 
 def read_fragments(data, offset, run, event, fragment_count, source_count):

@@ -147,10 +147,10 @@ class History:
         self.violations = collections.defaultdict(list)
         self.statistics = collections.Counter()
         self.path_results = {}  # By run and event: the paths that fired, and those that kept it.
-        (self.storage, self.verdicts, self.observed_latencies, incarnations, chunks, lineages,
+        (self.storage, self.verdicts, self.observed_latencies, incarnations, chunks,
          errors) = ([item for summary in summaries for item in summary[name]]
                     for name in ("storage", "verdicts", "observed_latencies", "incarnations",
-                                 "trigger_chunks", "lineages", "errors"))
+                                 "trigger_chunks", "errors"))
         expected_errors = tuple(
             f"{fault['truncated_file']}: the file ends inside a record, at "
             f"size={fault['truncated_size']}" for fault in faults if "truncated_file" in fault)
@@ -167,9 +167,12 @@ class History:
         self.pruned_runs = {record["run"] for record in self.records["run_prune"]}
         self.mask_changes = [change for change in self.records["source_change"]
                              if change["kind"] in (SOURCE_MASK, SOURCE_UNMASK)]
-        valid_block_counts = {row["run"]: self.count_valid_blocks(row) for row in lineages}
+        committed = {(progress["run"], progress["block"]): progress["checksum"]
+                     for progress in self.records["trigger_progress"]}
+        valid_files = {(chunk["run"], chunk["block"]) for chunk in chunks
+                       if committed.get((chunk["run"], chunk["block"])) == chunk["checksum"]}
         for chunk in chunks:
-            if chunk["block"] < valid_block_counts.get(chunk["run"], math.inf):
+            if (chunk["run"], chunk["block"]) in valid_files:
                 self.add_chunk(chunk)
             else:
                 self.statistics["superseded_chunks"] += 1
@@ -276,12 +279,6 @@ class History:
                               pairs[-1], {record["kept_node"], record["old_node"]})
             pairs.append({record["kept_node"], record["new_node"]})
             self.statistics["relocated_batches"] += 1
-
-    def count_valid_blocks(self, lineage):
-        run = self.runs.get(lineage["run"])
-        is_superseded = (run and run.reservations and lineage["incarnations"]
-                         and run.reservations[-1]["incarnation"] not in lineage["incarnations"])
-        return lineage["confirmed_block_count"] if is_superseded else math.inf
 
     def add_chunk(self, chunk):
         if chunk["run"] not in self.runs:

@@ -36,7 +36,7 @@ def summarize_storage(directory):
 
 
 def summarize_host(data_directory, record_directory, with_trigger_times=False, map_paths=map):
-    summary = {"errors": [], "trigger_chunks": [], "lineages": [], "verdicts": []}
+    summary = {"errors": [], "trigger_chunks": [], "verdicts": []}
     summary["storage"] = [summarize_storage(path)
                           for path in sorted(data_directory.glob("storage-[0-9]*"))]
     for path in sorted(data_directory.glob("trigger-0/run-*")):
@@ -44,8 +44,6 @@ def summarize_host(data_directory, record_directory, with_trigger_times=False, m
         for block_path in block_paths:
             chunks = file_formats.read_trigger_chunks(block_path, block_path == block_paths[-1])
             summary["trigger_chunks"] += collect_items(chunks, block_path, summary["errors"])
-        summary["lineages"] += collect_items(file_formats.read_lineage(path), path,
-                                             summary["errors"])
     summary["logged_request_ids"] = [
         request_id for path in data_directory.glob("etcd-*/*/member/wal/*.wal")
         for request_id in file_formats.read_logged_request_ids(path)]

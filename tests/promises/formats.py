@@ -1,6 +1,7 @@
 """Parsers for ledger, event, trigger and stream files, written from docs/formats.md."""
 
 import ctypes
+import itertools
 import struct
 import zlib
 from types import SimpleNamespace
@@ -265,6 +266,7 @@ def decode_ledger_records(decoder):
             record.dispute = decoder.read_values("qQQ")
         record.type_dead_times = decoder.read_list("Hq") if flags & 2 else []
         (record.uncertain_vetoed,) = decoder.read_values("Q") if flags & 2 else (0,)
+        (record.checksum,) = decoder.read_values("Q") if flags & 4 else (None,)
     elif kind == "destination":
         record.paths = decoder.read_items(decoder.read_string)
         record.first_run, record.end_run = decoder.read_values("QQ")
@@ -407,6 +409,12 @@ def read_event_file(oracle, data):
         yield (run, first_event, batch_id), events
     if data[previous_end:index_offset].strip(b"\0"):
         raise FormatError(f"unindexed data after offset {previous_end}")
+
+
+def has_checksum(oracle, data, checksum):
+    """True if `checksum` is that of a .tvt file up to the end of one of its records."""
+    ends = itertools.accumulate(14 + len(body) for _, body in read_frames(oracle, data))
+    return any(oracle.compute_crc64(data[:end]) == checksum for end in reversed(list(ends)))
 
 
 def read_trigger_file(oracle, data):

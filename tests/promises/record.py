@@ -1,7 +1,6 @@
 """Loads everything that one round recorded: plug-in logs, sync traces, answers and stored files."""
 
 import json
-import math
 import re
 import struct
 from collections import defaultdict, namedtuple
@@ -85,30 +84,24 @@ def load_stored_events(oracle, directory):
 
 
 def load_trigger_record(oracle, directory, entries):
-    """Maps an event key to its recorded (time, type), without the files that the lineage
-    excludes."""
+    """Maps an event key to its recorded (time, type), from the files that have a committed
+    checksum."""
     items = (item for entry in entries for item in entry.records)
-    incarnations = {item.run: item.incarnation for item in items if item.kind == "reservation"}
+    checksums = {
+        (item.run, item.index): item.checksum
+        for item in items
+        if item.kind == "progress"
+    }
     triggers = {}
     for run_directory in [
         *directory.glob("tier0/*/records/trigger-0/run-*"),
         *directory.glob("data/trigger-0/run-*"),
     ]:
-        valid_block_count, lineage_path = math.inf, run_directory / "lineage"
-        incarnation = incarnations.get(int(run_directory.name[4:]))
-        for _, body in formats.read_frames(
-            oracle, lineage_path.read_bytes() if lineage_path.exists() else b""
-        ):
-            decoder = formats.Decoder(body)
-            if (
-                (lineage := decoder.read_integers("Q"))
-                and incarnation is not None
-                and incarnation not in lineage
-            ):
-                (valid_block_count,) = decoder.read_values("I")
         for path in run_directory.glob("block-*.tvt"):
-            if int(path.stem[6:]) < valid_block_count:
-                for key, time, trigger_type in formats.read_trigger_file(oracle, path.read_bytes()):
+            data = path.read_bytes()
+            checksum = checksums.get((int(run_directory.name[4:]), int(path.stem[6:])))
+            if formats.has_checksum(oracle, data, checksum):
+                for key, time, trigger_type in formats.read_trigger_file(oracle, data):
                     triggers[key] = time, trigger_type
     return triggers
 

@@ -192,6 +192,7 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
   host.disk.get_file_system().lose_power(&simulator_.get_random());
   if (mode != StopMode::kPowerLoss) {
     const MemoryFileSystem::FileMap previous_files = host.disk.get_file_system().get_files();
+    const std::vector<std::string> previous_names = host.disk.get_file_system().list_directory("");
     host.disk.replace_contents(mode == StopMode::kOldDisk);
     if (mode >= StopMode::kForeignDisk) {
       // It ends below the trimmed log, within the retained entries, or beyond them.
@@ -199,8 +200,15 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
           mode == StopMode::kForeignDisk ? 2 : 0,
           1 + simulator_.get_random().draw_below(2 * log_.contents.head.position.sequence + 1));
     }
-    if (node == kTriggerId)
+    if (node == kTriggerId) {
       checker_.get_events().observe_disk_replacement(previous_files, host.disk.get_file_system());
+      // The directory of a run without a chunk shows the next process that none is lost.
+      const std::vector<std::string> names = host.disk.get_file_system().list_directory("");
+      for (const std::string& name : previous_names) {
+        if (!std::ranges::binary_search(names, name))
+          checker_.get_events().observe_record_loss(name);
+      }
+    }
     if (node.role == Role::kStorage) checker_.get_storage().observe_damage(node.index, false);
   }
   if (node.role == Role::kStorage) checker_.get_storage().check_disk(node.index);

@@ -1,7 +1,6 @@
 #include "simulation/event_checker.h"
 
 #include "format/raw_fragments.h"
-#include "format/trigger_lineage.h"
 #include "plugin/trigger/schedule.h"
 
 namespace talvik::simulation {
@@ -764,6 +763,9 @@ void EventChecker::check_hardware_counters() {
 }
 
 void EventChecker::check_progress(const TriggerProgress& progress) {
+  simulator_.require(progress.checksum != 0, "trigger record: block={} has no checksum",
+                     progress.interval.luminosity_block);
+  runs_.back().trigger_checksums[progress.interval.luminosity_block] = progress.checksum;
   const uint64_t paused_vetoed_count = progress.corrections.paused_vetoed_count;
   const uint64_t previous_count =
       std::exchange(runs_.back().paused_vetoed_count, paused_vetoed_count);
@@ -900,15 +902,18 @@ void EventChecker::check_trigger_times(const MemoryFileSystem& disk) {
   };
   for (RunNumber number = 1; number <= get_run(); ++number) {
     const RunHistory& run = runs_[number];
-    const TriggerLineage lineage = parse_lineage_file(read_file(get_trigger_lineage_path(number)));
-    const uint32_t block_count = lineage.is_superseded_by(run.trigger_incarnation)
-                                     ? lineage.confirmed_block_count
-                                     : run.luminosity_block_count + files.size();
-    for (uint32_t block = 0; block < block_count; ++block) {
+    // The uncommitted blocks count if the last committed one does, since a trigger continues them.
+    bool is_valid = run.trigger_checksums.empty();
+    for (uint32_t block = 0; block < run.trigger_checksums.size() + files.size(); ++block) {
+      std::vector<TriggerChunk> chunks;
       ByteView input = read_file(get_trigger_record_path(number, block));
-      while (const auto chunk = read_trigger_chunk(input)) {
-        check_chunk_times(*chunk);
-      }
+      while (auto chunk = read_trigger_chunk(input, chunks.empty() ? 0 : chunks.back().checksum))
+        chunks.push_back(std::move(*chunk));
+      if (const auto found = run.trigger_checksums.find(block);
+          found != run.trigger_checksums.end())
+        is_valid = std::ranges::count(chunks, found->second, &TriggerChunk::checksum) > 0;
+      if (!is_valid) continue;
+      for (const TriggerChunk& chunk : chunks) check_chunk_times(chunk);
     }
   }
 }

@@ -81,6 +81,7 @@ struct RunHistory {
   EventNumber counter_origin = 0;  ///< Of the latest resync.
   EventNumber reserved_end = 0;
   uint64_t trigger_incarnation = 0;
+  std::map<uint32_t, uint64_t> trigger_checksums;  // By luminosity block.
   std::vector<TriggerRestart> trigger_restarts;
   std::set<std::pair<uint32_t, std::string>> conditions;  ///< The recorded blocks and versions.
   /// The source and the stamp of each fragment in a committed RawBatch.

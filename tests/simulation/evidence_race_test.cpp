@@ -718,7 +718,7 @@ TEST_P(EvidenceRace, ReplaceDamagedTriggersThatLedgerHasNotCounted) {
   // The record gains more luminosity blocks than the first status of the next process reports.
   simulator.run_for(1200ms);
   const auto files = cluster->get_disk(kTriggerId).get_file_system().get_durable_files();
-  const auto& [path, inode] = *std::prev(files.lower_bound("run-000001/lineage"), 2);
+  const auto& [path, inode] = *std::prev(files.end(), 2);
   inode->durable.at(10) ^= 1;
   cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
   cluster->get_checker().get_events().observe_record_damage(path);

@@ -7,7 +7,6 @@
 #include "base/system.h"
 #include "ledger/run_summary_file.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/luminosity/trigger_files.h"
 
 namespace talvik {
 
@@ -116,15 +115,15 @@ bool ArchiveAudit::has_intact_tail(uint16_t node) const {
   return file_end == file.end() || reference_end == reference.end();
 }
 
-void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger, RunNumber run,
-                          TriggerOrigin origin, Findings& findings) {
-  const TriggerFiles files(source, run, origin);
-  for (uint32_t block = files.get_own_block_count(); block < files.count_blocks(); ++block) {
+void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
+                          const TriggerIndex& index, Findings& findings) {
+  for (uint32_t block = 0; block < index.count_blocks(); ++block) {
+    if (index.try_read_file(*source.trigger, block).is_whole) continue;
     std::vector<uint16_t> damaged_nodes;
     size_t intact_count = 0;
     for (const auto& [node, node_files] : source.storage_nodes) {
       if (intact_count == 2 || ledger.get_storage_node(node).down) continue;
-      const TriggerFile file = try_read_trigger_file(*node_files, run, block, origin);
+      const TriggerFile file = index.try_read_file(*node_files, block);
       if (file.is_whole) {
         ++intact_count;
       } else if (file.contents) {
@@ -136,7 +135,7 @@ void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
       findings.warnings.add_error(
           "storage:{}: its copy of the trigger record {} is damaged, and one intact copy is left; "
           "restart that node to replace it",
-          node, get_trigger_record_path(run, block));
+          node, get_trigger_record_path(index.run, block));
     }
   }
 }

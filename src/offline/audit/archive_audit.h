@@ -3,6 +3,7 @@
 #include <set>
 
 #include "ledger/ledger_file.h"
+#include "offline/reader/luminosity/trigger_index.h"
 #include "offline/scan/data_source.h"
 
 namespace talvik {
@@ -62,7 +63,7 @@ void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, F
 
 /// Warns of the damaged copies of each file of `run` that the trigger no longer has, if one intact
 /// copy is left on the storage nodes that are up.
-void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger, RunNumber run,
-                          TriggerOrigin origin, Findings& findings);
+void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
+                          const TriggerIndex& index, Findings& findings);
 
 }  // namespace talvik

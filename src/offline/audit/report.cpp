@@ -27,6 +27,14 @@ bool has_trigger_disk_fault(const Ledger& ledger, RunNumber run, RunNumber last_
   return false;
 }
 
+/// True if a restarted trigger has declared that it lacks the whole record of `block`.
+bool is_loss_declared(const RunIndex& run, const TriggerInterval& block) {
+  return std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& loss) {
+    return loss.is_record_lost && loss.recorded_end <= block.first_event &&
+           block.end_event <= loss.known_end;
+  });
+}
+
 /// A luminosity block that the ledger has not closed has no known end.
 bool has_plausible_times(const RunIndex& run, const TriggerInterval& chunk) {
   if (chunk.luminosity_block >= run.luminosity_blocks.size()) {
@@ -283,7 +291,8 @@ std::optional<TriggerChunk> ReportBuilder::handle_lost_triggers(const RunIndex& 
         ledger_, run.start.run, source_.only_run.value_or(ledger_.get_summary().run));
   }
   const bool allowed =
-      block < closed_count && (options_.allow_lost_trigger_record || *has_trigger_disk_fault_);
+      block < closed_count && (options_.allow_lost_trigger_record || *has_trigger_disk_fault_ ||
+                               is_loss_declared(run, run.luminosity_blocks[block].interval));
   (allowed ? findings_.warnings : findings_.errors)
       .add_error("the trigger record {} is missing, truncated or damaged",
                  get_trigger_record_path(run.start.run, block));
@@ -307,7 +316,8 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     if (!run.pruned && source_.holds_events)
       storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run, findings_);
   }
-  TriggerStream triggers(source_, ledger_, number, findings_.errors, run.luminosity_blocks.size());
+  const TriggerIndex trigger_index = create_trigger_index(ledger_, run);
+  TriggerStream triggers(source_, ledger_, trigger_index, findings_.errors);
   triggers.set_loss_handler([&](uint32_t block) {
     std::optional<TriggerChunk> replacement = handle_lost_triggers(run, block);
     if (replacement) statistics.add_lost_block(block);
@@ -341,8 +351,7 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
       findings_.raw_fragment_count += batch.contents.fragment_count;
   }
   if (outcome_audit && !source_.only_run) {
-    check_trigger_copies(source_, ledger_.get_summary(), number,
-                         ledger_.find_trigger_origin(number), findings_);
+    check_trigger_copies(source_, ledger_.get_summary(), trigger_index, findings_);
   }
   for (const std::filesystem::path& destination : options_.destinations) {
     audit_transferred_run(ledger_, run, destination, findings_);

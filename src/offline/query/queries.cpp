@@ -52,42 +52,51 @@ json format_trigger(RunNumber run, EventNumber event, const TriggerTime& time,
           {"time_s", time.is_record_lost() ? json() : json(to_seconds(time.time))}};
 }
 
+json query_file(const TriggerFile& file, RunNumber run, EventNumber event) {
+  const TriggerTime time = find_trigger_time(file, event);
+  if (time.accuracy == TriggerTime::kAbsent)
+    throw InputError(fmt::format("run={} event={} is not in the trigger record", run, event));
+  return format_trigger(run, event, time, time.luminosity_block);
+}
+
 }  // namespace
 
 json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
   const RunIndex header = ledger.read_run_header(run, event);
   if (const std::optional<DecidedBlock> block = find_decided_block(ledger, header, event)) {
     json outcome = format_outcome(header, *block, event);
-    outcome["trigger_incarnation"] =
-        ledger.find_trigger_incarnation(run, /*needs_whole_files=*/true);
+    if (const auto progress = find_trigger_progress(ledger, run, event, block->sequence)) {
+      outcome["trigger_block"] = progress->interval.luminosity_block;
+      outcome["trigger_checksum"] = progress->checksum;
+    }
     return outcome;
   }
   throw InputError(fmt::format("run={} event={} has no committed outcome", run, event));
 }
 
 json query_trigger(const TriggerFiles& files, EventNumber event) {
-  const RunNumber run = files.get_run();
   // A binary search. Files are missing wherever the trigger ran on another disk.
   uint32_t block = 0;
-  std::vector<TriggerChunk> end_chunks;  // Of the block `end`, unless that follows the record.
+  TriggerFile end_file;  // Of the block `end`, unless that follows the record.
   for (uint32_t end = files.count_blocks(); block < end;) {
     const uint32_t middle = block + (end - block) / 2;
     uint32_t probe = middle;
-    std::vector<TriggerChunk> chunks = files.read_file(probe).chunks;
-    while (chunks.empty() && probe > block) chunks = files.read_file(--probe).chunks;
-    if (chunks.empty() || chunks.back().interval.end_event <= event) {
+    TriggerFile file = files.read_file(probe);
+    while (file.chunks.empty() && probe > block) file = files.read_file(--probe);
+    if (file.chunks.empty() || file.chunks.back().interval.end_event <= event) {
       block = middle + 1;
     } else {
       end = probe;
-      end_chunks = std::move(chunks);
+      end_file = std::move(file);
     }
   }
-  for (const TriggerChunk& chunk : end_chunks) {
-    const TriggerInterval& interval = chunk.interval;
-    if (event < interval.first_event || event >= interval.end_event) continue;
-    return format_trigger(run, event, get_trigger_time(chunk, event), block);
-  }
-  throw InputError(fmt::format("run={} event={} is not in the trigger record", run, event));
+  return query_file(end_file, files.get_index().run, event);
+}
+
+json query_trigger(const NodeFiles& node, RunNumber run, EventNumber event, uint32_t block,
+                   uint64_t checksum) {
+  const TriggerIndex index{.run = run, .checksums = {{block, checksum}}};
+  return query_file(index.read_file(node, block), run, event);
 }
 
 json query_lost_trigger(const RunIndex& run, EventNumber event) {

@@ -355,7 +355,7 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
   return header;
 }
 
-uint64_t Ledger::find_trigger_incarnation(RunNumber run, bool needs_whole_files) const {
+uint64_t Ledger::find_released_incarnation(RunNumber run) const {
   const uint64_t last_file = find_file(run, [run](const LedgerSummary& summary) {
     return summary.run > run || (summary.run == run && summary.state == RunState::kStopped);
   });
@@ -363,14 +363,16 @@ uint64_t Ledger::find_trigger_incarnation(RunNumber run, bool needs_whole_files)
   if (last_file < get_last_file(run)) read_file_summary(last_file + 1);
   for (uint64_t file_count = last_file + 1; file_count > 0;) {
     const uint64_t file_index = --file_count;
-    std::vector<Bytes> entries =
-        read_best_file(file_index, needs_whole_files ? count_entries(file_index) : 0).entries;
+    std::vector<Bytes> entries = read_best_file(file_index, 0).entries;
     for (; !entries.empty(); entries.pop_back()) {
       const LedgerEntry entry = decode_entry(entries.back());
       if (entry.version == 1) return 0;
       for (const LedgerRecord& record : entry.records) {
         const auto* reservation = std::get_if<TriggerReservation>(&record);
-        if (reservation != nullptr && reservation->run == run) return reservation->incarnation;
+        if (reservation != nullptr && reservation->run == run &&
+            entry.version < kTriggerChecksumVersion) {
+          return reservation->incarnation;
+        }
         const auto* start = std::get_if<RunStart>(&record);
         if (start != nullptr && start->run <= run) return 0;
       }

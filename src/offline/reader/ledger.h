@@ -60,12 +60,9 @@ class Ledger {
   /// without reading its outcomes. With `event`, `moves` may lack those of other batches. Throws
   /// InputError if the ledger has no such run, or if it is retired.
   RunIndex read_run_header(RunNumber run, std::optional<EventNumber> event = {}) const;
-  /// Returns the trigger process of the last TriggerReservation of `run`, or 0 if there is none.
-  /// With `needs_whole_files`, it throws instead of using the part of a file before its damage.
-  uint64_t find_trigger_incarnation(RunNumber run, bool needs_whole_files = false) const;
-  TriggerOrigin find_trigger_origin(RunNumber run) const {
-    return {find_trigger_incarnation(run), summary_.ledger_id};
-  }
+  /// Returns the trigger process of the last TriggerReservation of `run` that a release without
+  /// trigger checksums has written, or 0 if there is none.
+  uint64_t find_released_incarnation(RunNumber run) const;
   LedgerSummary read_file_summary(uint64_t file_index) const;
 
  private:

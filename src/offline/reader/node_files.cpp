@@ -6,7 +6,7 @@
 #include <charconv>
 #include <fstream>
 
-#include "format/trigger_lineage.h"
+#include "format/released_lineage.h"
 #include "ledger/ledger_file.h"
 #include "ledger/ledger_id_file.h"
 #include "ledger/run_summary_file.h"
@@ -68,8 +68,8 @@ class LocalNodeFiles final : public NodeFiles {
   }
 
   uint32_t count_trigger_records(RunNumber run, TriggerOrigin origin) const override {
-    const TriggerLineage lineage = parse_lineage_file(
-        read_local_file(get_trigger_directory() / get_trigger_lineage_path(run)).value_or(Bytes{}));
+    const std::optional<Bytes> lineage =
+        read_local_file(get_trigger_directory() / get_trigger_lineage_path(run));
     uint32_t count = 0;
     for (const std::string& name :
          list_names(get_trigger_directory() / get_run_directory_name(run))) {
@@ -78,9 +78,7 @@ class LocalNodeFiles final : public NodeFiles {
         count = std::max(count, block + 1);
       }
     }
-    return lineage.is_superseded_by(origin.incarnation)
-               ? std::min(count, lineage.confirmed_block_count)
-               : count;
+    return std::min(count, count_released_blocks(lineage.value_or(Bytes{}), origin.incarnation));
   }
 
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block,

@@ -38,43 +38,35 @@ fs::path get_trigger_file_path(const fs::path& records, RunNumber run, uint32_t 
   return records / get_node_directory_name(kTriggerId) / get_trigger_record_path(run, block);
 }
 
-TriggerFile read_trigger_file(const fs::path& records, RunNumber run, uint32_t block) {
-  return parse_trigger_file(read_local_file(get_trigger_file_path(records, run, block)), run,
-                            block);
+TriggerFile read_trigger_file(const fs::path& records, const TriggerIndex& index, uint32_t block) {
+  return index.parse_file(read_local_file(get_trigger_file_path(records, index.run, block)), block);
 }
 
-bool is_more_complete(const TriggerFile& file, const TriggerFile& other) {
-  if (file.is_whole || other.is_whole) return file.is_better_than(other);
-  return file.chunks.size() > other.chunks.size();
-}
-
-/// Returns the trigger files of `records` that are missing, torn or placeholders, by block.
+/// Returns the trigger files of `records` that are not original, by block.
 std::map<uint32_t, TriggerFile> read_damaged_trigger_files(const fs::path& records,
-                                                           const RunIndex& run) {
+                                                           const TriggerIndex& index) {
   std::map<uint32_t, TriggerFile> files;
-  for (uint32_t block = 0; block < run.luminosity_blocks.size(); ++block) {
-    TriggerFile file = read_trigger_file(records, run.start.run, block);
-    if (!file.is_original()) files.emplace(block, std::move(file));
+  for (uint32_t block = 0; block < index.count_blocks(); ++block) {
+    TriggerFile file = read_trigger_file(records, index, block);
+    if (!file.is_original) files.emplace(block, std::move(file));
   }
   return files;
 }
 
 /// Throws std::runtime_error if the cluster has more of a trigger file than `records`. With
 /// `needs_all_nodes`, also if a node that may have a copy of that file cannot be read.
-void confirm_trigger_loss(const Dataset& source, const Ledger& ledger, const RunIndex& index,
-                          const fs::path& records, const TransferOptions& options,
-                          bool needs_all_nodes) {
+void confirm_trigger_loss(const Dataset& source, const TriggerIndex& index, const fs::path& records,
+                          const TransferOptions& options, bool needs_all_nodes) {
   const std::map<uint32_t, TriggerFile> damaged_files = read_damaged_trigger_files(records, index);
   if (damaged_files.empty()) return;
-  const RunNumber run = index.start.run;
-  const TriggerOrigin origin = ledger.find_trigger_origin(run);
+  const RunNumber run = index.run;
   const auto throw_not_lost = [run](uint32_t block) {
     throw std::runtime_error(fmt::format("the cluster has a more complete trigger record {}",
                                          fs::path(get_trigger_record_path(run, block)).string()));
   };
-  const TriggerFiles cluster_files(source, run, origin);
+  const TriggerFiles cluster_files(source, index);
   for (const auto& [block, file] : damaged_files) {
-    if (is_more_complete(cluster_files.read_file(block), file)) throw_not_lost(block);
+    if (cluster_files.read_file(block).is_better_than(file)) throw_not_lost(block);
   }
   if (!needs_all_nodes) return;
   // TriggerFiles skips the nodes that fail.
@@ -89,22 +81,19 @@ void confirm_trigger_loss(const Dataset& source, const Ledger& ledger, const Run
     nodes.push_back(source.storage_nodes.at(node));
   }
   for (const NodeFilesPointer& files : nodes) {
-    const uint32_t block_count = files->count_trigger_records(run, origin);
     for (const auto& [block, file] : damaged_files) {
-      const TriggerFile copy =
-          parse_trigger_file(files->read_trigger_record(run, block, origin), run, block);
-      if (block < block_count && copy.is_better_than(file)) throw_not_lost(block);
+      if (index.read_file(*files, block).is_better_than(file)) throw_not_lost(block);
     }
   }
 }
 
 /// Copies to `new_records` each trigger file of which `old_records` has more.
 void merge_trigger_files(const fs::path& old_records, const fs::path& new_records,
-                         const RunIndex& run) {
-  for (const auto& [block, file] : read_damaged_trigger_files(new_records, run)) {
-    const TriggerFile old_file = read_trigger_file(old_records, run.start.run, block);
-    if (!old_file.contents || !is_more_complete(old_file, file)) continue;
-    const fs::path path = get_trigger_file_path(new_records, run.start.run, block);
+                         const TriggerIndex& index) {
+  for (const auto& [block, file] : read_damaged_trigger_files(new_records, index)) {
+    const TriggerFile old_file = read_trigger_file(old_records, index, block);
+    if (!old_file.contents || (file.contents && !old_file.is_better_than(file))) continue;
+    const fs::path path = get_trigger_file_path(new_records, index.run, block);
     create_subdirectories(new_records, path.parent_path());
     fs::remove(path);
     write_new_file(path, *old_file.contents);
@@ -141,10 +130,11 @@ std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledge
                                       const TransferOptions& options) {
   // Records that another process publishes from now on are good, and must stay.
   const bool existed = fs::exists(records);
+  const TriggerIndex triggers = create_trigger_index(ledger, run);
   try {
     if (existed) {
       std::vector<FileStamp> files = audit_records(records, ledger, run.start, options);
-      confirm_trigger_loss(source, ledger, run, records, options, /*needs_all_nodes=*/false);
+      confirm_trigger_loss(source, triggers, records, options, /*needs_all_nodes=*/false);
       return files;
     }
   } catch (const std::runtime_error& error) {
@@ -152,7 +142,9 @@ std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledge
   }
   create_subdirectories(partial.get_path(records).parent_path(), partial.get_path(records));
   copy_run_records(source, ledger, run.start.run, partial.get_path(records));
-  if (existed) merge_trigger_files(records, partial.get_path(records), run);
+  if (existed) merge_trigger_files(records, partial.get_path(records), triggers);
+  confirm_trigger_loss(source, triggers, partial.get_path(records), options,
+                       /*needs_all_nodes=*/true);
   std::vector<FileStamp> files =
       audit_records(partial.get_path(records), ledger, run.start, options);
   for (FileStamp& file : files) {
@@ -383,7 +375,8 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
     std::ranges::move(repair_records(source, ledger, run, records, partial, options),
                       std::back_inserter(result.files));
     if (is_retirement) {
-      confirm_trigger_loss(source, ledger, run, records, options, /*needs_all_nodes=*/true);
+      confirm_trigger_loss(source, create_trigger_index(ledger, run), records, options,
+                           /*needs_all_nodes=*/true);
     }
     std::ranges::move(
         transfer_raw_fragments(source, ledger, start.run, directory, partial, options),

@@ -53,8 +53,8 @@ NodeWriter create_writer(const fs::path& destination, NodeId node) {
 
 void copy_trigger_record(const Dataset& source, const Ledger& ledger, RunNumber run,
                          const NodeWriter& writer) {
-  const TriggerFiles files(source, run, ledger.find_trigger_origin(run));
-  for (uint32_t block = 0; block < files.count_blocks(); ++block) {
+  const TriggerFiles files(source, read_trigger_index(ledger, run), ledger.get_node_errors());
+  for (uint32_t block = 0, block_count = files.count_blocks(); block < block_count; ++block) {
     const std::optional<Bytes> bytes = files.read_file(block).contents;
     if (bytes) writer.write_bytes(get_trigger_record_path(run, block), *bytes);
   }

@@ -2,7 +2,6 @@
 
 #include "base/assert.h"
 #include "base/log.h"
-#include "base/random.h"
 #include "format/time_accounting.h"
 
 namespace talvik {
@@ -127,7 +126,6 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (control.incarnation == incarnation_ && run_.is_read) {
     run_.record.release_committed(control);
     if (!run_.driver && !awaits_start_witness(now)) create_driver(now);
-    recorder_.confirm_blocks(control.next_block.luminosity_block);
   } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
     spdlog::error("another trigger process has taken over run={}", run_.number);
   }
@@ -162,9 +160,9 @@ void Trigger::open_run(const ManagerStatus& status) {
   run_.type_credits = {settings_.types, control.next_block.first_event};
   broadcaster_.close_run();
   evidence_.open_run(status.run);
-  recorder_.open_run({status.run, control.pending_blocks, control.incarnation, incarnation_,
-                      status.state == RunState::kStopped, control.state.run_id},
-                     [this](const auto& record, Time now) { restore_run(record, now); });
+  recorder_.open_run(
+      {status.run, control.pending_blocks, control.incarnation, incarnation_, control.state.run_id},
+      [this](const auto& record, Time now) { restore_run(record, now); });
 }
 
 // Until this process holds the reservation, the claim or the progress of an earlier one
@@ -172,18 +170,15 @@ void Trigger::open_run(const ManagerStatus& status) {
 void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
   const TriggerControl& control = get_control();
   if (run_.driver || control.incarnation == incarnation_) return;
-  if (control.incarnation != run_.previous_incarnation) {
-    // The lineage already lists the present incarnation, which no claim can now commit.
-    incarnation_ = combine_seeds(incarnation_, control.incarnation);
-  } else if (control.pending_blocks.open.get_end() == run_.origin.pending_blocks.open.get_end()) {
+  if (control.incarnation == run_.previous_incarnation &&
+      control.pending_blocks.open.get_end() == run_.origin.pending_blocks.open.get_end()) {
     return;
   }
   open_run(status);
 }
 
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
-  run_.is_record_missing =
-      record.is_new || (record.chunks.empty() && run_.record.get_open_block().luminosity_block > 0);
+  run_.is_record_missing = record.is_missing;
   const TriggerProgress& committed = run_.origin.pending_blocks.open;
   run_.has_record_ended =
       committed.ends_run || std::ranges::any_of(record.chunks, &TriggerChunk::ends_run);

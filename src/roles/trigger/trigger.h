@@ -39,7 +39,7 @@ class Trigger final : public Node {
   /// What the trigger knows of the current run.
   struct Run {
     RunNumber number = 0;
-    uint64_t previous_incarnation = 0;  // The record is compared with the lineage of this process.
+    uint64_t previous_incarnation = 0;  // The holder of the reservation in `origin`.
     SyncedRecord record;
     TriggerControl origin;  // The state of the ledger from which this process continues the run.
     RunTotals totals;       // With the chunks that wait in `classifier`.

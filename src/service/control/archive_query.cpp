@@ -104,7 +104,7 @@ const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
 /// Returns the trigger's record of an event, from the first node that has its time. Returns
 /// `std::nullopt` if none knows the event, and one that may have the record does not answer.
 std::optional<json> query_trigger_record(const Config& config, const ClusterStatus& status,
-                                         RunNumber run, EventNumber event, uint64_t incarnation) {
+                                         RunNumber run, EventNumber event, const json& outcome) {
   std::optional<json> record;
   bool have_all_answered = is_reporting(status.trigger) &&
                            std::ranges::all_of(status.storage_nodes, [](const StorageReport& node) {
@@ -119,10 +119,12 @@ std::optional<json> query_trigger_record(const Config& config, const ClusterStat
     }
     return !record.emplace(json::parse(result->body)).value("trigger_record_lost", false);
   };
-  if (is_reporting(status.trigger) &&
-      fetch_exact_record(
-          kTriggerId, fmt::format("/v1/runs/{}/events/{}?incarnation={}", run, event, incarnation),
-          kTriggerTimeout)) {
+  if (is_reporting(status.trigger) && outcome.contains("trigger_checksum") &&
+      fetch_exact_record(kTriggerId,
+                         fmt::format("/v1/runs/{}/events/{}?block={}&checksum={}", run, event,
+                                     outcome["trigger_block"].get<uint32_t>(),
+                                     outcome["trigger_checksum"].get<uint64_t>()),
+                         kTriggerTimeout)) {
     return record;
   }
   const std::string path = fmt::format("/v1/runs/{}/triggers/{}", run, event);
@@ -143,10 +145,9 @@ void check_confirmation(const ClusterStatus& status, Time request_time) {
   throw OutdatedStatus(503, "the outcome log has not confirmed that this manager is still active");
 }
 
-uint64_t extract_trigger_incarnation(json& outcome) {
-  const auto incarnation = outcome.value<uint64_t>("trigger_incarnation", 0);
-  outcome.erase("trigger_incarnation");
-  return incarnation;
+void erase_trigger_checksum(json& outcome) {
+  outcome.erase("trigger_block");
+  outcome.erase("trigger_checksum");
 }
 
 void add_trigger_members(json& outcome, const json& trigger) {
@@ -171,8 +172,8 @@ json query_event(const Config& config, const ClusterStatus& status, RunNumber ru
             {"event", event},
             {"outcome", classify_undecided_event(status, run, event, request_time)}};
   }
-  const std::optional<json> record =
-      query_trigger_record(config, status, run, event, extract_trigger_incarnation(*outcome));
+  const std::optional<json> record = query_trigger_record(config, status, run, event, *outcome);
+  erase_trigger_checksum(*outcome);
   if (record) add_trigger_members(*outcome, *record);
   return std::move(*outcome);
 }

@@ -24,9 +24,8 @@ void check_confirmation(const ClusterStatus& status, Time request_time);
 nlohmann::json query_event(const Config& config, const ClusterStatus& status, RunNumber run,
                            EventNumber event, Time request_time);
 
-/// Removes from the result of query_outcome the member that only query_trigger needs, and returns
-/// it.
-uint64_t extract_trigger_incarnation(nlohmann::json& outcome);
+/// Removes from the result of query_outcome the members that only query_trigger needs.
+void erase_trigger_checksum(nlohmann::json& outcome);
 
 /// Adds the trigger time, the luminosity block and the latency to the `outcome` of an event, from
 /// the result of query_trigger for it.

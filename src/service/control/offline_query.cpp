@@ -33,9 +33,20 @@ std::string query_event_offline(const std::filesystem::path& data_directory, Run
   const RunIndex header = ledger.read_run_header(run, event);
   std::optional<json> outcome = find_record([&] { return query_outcome(ledger, run, event); });
   std::optional<json> trigger;
-  const uint64_t incarnation = outcome ? extract_trigger_incarnation(*outcome) : 0;
-  if (source.trigger) {
-    trigger = find_record([&] { return query_trigger({source, run, {incarnation}}, event); });
+  // This needs no index of the run, which may take minutes to read.
+  if (outcome && outcome->contains("trigger_checksum")) {
+    try {
+      trigger = query_trigger(*source.trigger, run, event, outcome->at("trigger_block"),
+                              outcome->at("trigger_checksum"));
+    } catch (const std::runtime_error&) {
+      // A copy may have the event.
+    }
+    erase_trigger_checksum(*outcome);
+  }
+  if (!trigger && (outcome || header.state != RunState::kStopped)) {
+    trigger = find_record([&] {
+      return query_trigger({source, read_trigger_index(ledger, run)}, event);
+    });
   }
   if (outcome) {
     add_trigger_members(*outcome,
@@ -45,7 +56,7 @@ std::string query_event_offline(const std::filesystem::path& data_directory, Run
   // Hardware goes on firing, within its credit, after the trigger record of an open run has ended.
   const bool may_have_fired =
       header.state != RunState::kStopped && event >= header.start.first_event;
-  if (trigger || may_have_fired || !source.trigger) {
+  if (trigger || may_have_fired) {
     throw std::runtime_error(fmt::format(
         "{} has no outcome for run={} event={}, which {}; start the cluster and ask again",
         data_directory.string(), run, event,

@@ -122,11 +122,11 @@ class DataServer::Implementation {
       add_file_routes();
       add_scan_routes();
       latency_scanner_.emplace(open_cluster_source(config));
+      trigger_files_ = open_cluster_source(config).trigger;
       add_query_routes();
       indexer_ = start_periodic_task("indexing the last run", kIndexInterval,
                                      [this] { index_last_run(); });
-      copier_.emplace(config, node,
-                      std::bind_front(&Implementation::count_summarized_blocks, this));
+      copier_.emplace(config, node, std::bind_front(&Implementation::visit_run_index, this));
       copier_thread_ = start_periodic_task("copying the trigger record", kTriggerCopyInterval,
                                            [this] { copy_trigger_files(); });
     }
@@ -199,7 +199,7 @@ class DataServer::Implementation {
 
   void copy_trigger_files() {
     if (!find_refusal().empty() || is_erased()) return copier_->restart_scrub();
-    copier_->update_copies(copier_->get_directory_id());
+    copier_->update_copies();
   }
 
   /// An outcome that a client has been told must be on a disk, so that `restore-log` finds it.
@@ -252,12 +252,20 @@ class DataServer::Implementation {
   }
 
   void add_trigger_route() {
-    server_.Get(R"(/v1/runs/(\d+)/events/(\d+))", [this](const Request& request,
-                                                         Response& response) {
-      check_ledger_id(request, Role::kTrigger);
-      const TriggerFiles files(Dataset{files_}, get_run(request), get_origin(request));
-      set_json_body(response, run_query([&] { return query_trigger(files, get_event(request)); }));
-    });
+    server_.Get(R"(/v1/runs/(\d+)/events/(\d+))",
+                [this](const Request& request, Response& response) {
+                  check_ledger_id(request, Role::kTrigger);
+                  set_json_body(response, run_query([&] { return query_own_record(request); }));
+                });
+  }
+
+  json query_own_record(const Request& request) const {
+    const RunNumber run = get_run(request);
+    if (!request.has_param("checksum"))
+      return query_trigger({Dataset{files_}, {run, get_origin(request)}}, get_event(request));
+    return query_trigger(*files_, run, get_event(request),
+                         parse_parameter<uint32_t>(request.get_param_value("block"), "block"),
+                         get_parameter(request, "checksum"));
   }
 
   void add_file_routes() {
@@ -387,14 +395,20 @@ class DataServer::Implementation {
   json query_trigger_copy(const Request& request, const Ledger& ledger) {
     const RunNumber run = get_run(request);
     const EventNumber event = get_event(request);
-    try {
-      return query_trigger({Dataset{files_}, run, {}}, event);
-    } catch (const InputError& error) {
-      if (request.get_param_value("is_file_lost") != "true") throw HttpError(404, error.what());
-    }
-    const auto lock = lock_index_reader();
-    return run_query(
-        [&] { return query_lost_trigger(index_reader_.load_index(ledger, run), event); });
+    const bool is_last_attempt = request.get_param_value("is_file_lost") == "true";
+    return run_query([&] {
+      auto lock = lock_index_reader();
+      const RunIndex& index = index_reader_.load_index(ledger, run);
+      const TriggerIndex triggers = create_trigger_index(ledger, index);
+      json lost_trigger = query_lost_trigger(index, event);
+      lock.unlock();
+      try {
+        return query_trigger({Dataset{is_last_attempt ? trigger_files_ : files_}, triggers}, event);
+      } catch (const InputError&) {
+        if (!is_last_attempt) throw;
+        return lost_trigger;
+      }
+    });
   }
 
   json query_recorded_blocks(const Request& request, const Ledger& ledger) {
@@ -425,11 +439,11 @@ class DataServer::Implementation {
     index_reader_.load_index(ledger, summary.run);
   }
 
-  /// Returns `std::nullopt` while the index is in use.
-  std::optional<size_t> count_summarized_blocks(const Ledger& ledger, RunNumber run) {
+  /// Does nothing while the index is in use.
+  void visit_run_index(const Ledger& ledger, RunNumber run,
+                       const std::function<void(const RunIndex&)>& visit) {
     const std::unique_lock lock(index_mutex_, std::try_to_lock);
-    if (!lock) return std::nullopt;
-    return index_reader_.load_index(ledger, run).luminosity_blocks.size();
+    if (lock) visit(index_reader_.load_index(ledger, run));
   }
 
   /// After a restart, indexing a long run takes minutes. Queries must not hold every thread
@@ -467,6 +481,7 @@ class DataServer::Implementation {
   mutable std::mutex refusal_mutex_;
   std::string disk_refusal_;  ///< Guarded by `refusal_mutex_`.
   NodeFilesPointer files_;
+  NodeFilesPointer trigger_files_;  ///< Those of the trigger, on a storage node.
   LocalScanner scanner_;
   std::timed_mutex index_mutex_;
   RunIndexReader index_reader_;    ///< Guarded by `index_mutex_`.

@@ -77,8 +77,8 @@ talvik_plant_race_bug(stale_prescale_block roles/manager/menus/prescale_schedule
   "trigger_.totals.end_time < *run_time" "false"
   CommitPrescalesBeforeTheirBlockWhileTriggerIsStalled "wrong boundary")
 # A restarted trigger continues the record of a disk that was replaced.
-talvik_plant_race_bug(ignored_lineage roles/trigger/record/record_recovery.cpp
-  "origin, lineage.confirmed_block_count)" "origin, 999'999)"
+talvik_plant_race_bug(ignored_checksum roles/trigger/record/record_recovery.cpp
+  "chunk.previous_checksum == checksum" "true"
   IgnoreUnsentTriggersOfReturnedDisk "wrong time|reused number")
 # The trigger reads the hardware's final count without waiting for the acknowledgement of STOP.
 talvik_plant_race_bug(unacknowledged_stop roles/trigger/device/hardware_driver.cpp

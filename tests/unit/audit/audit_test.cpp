@@ -316,12 +316,23 @@ TEST_F(AuditTest, pass_pruned_run_without_event_files) {
 
 TEST_F(AuditTest, detect_luminosity_block_that_differs_from_trigger_record) {
   ++run_.chunks[15].interval.vetoed_count;
-  EXPECT_THAT(write_and_audit(), ElementsAre(HasSubstr("luminosity_block=1 differs")));
+  EXPECT_THAT(write_and_audit(),
+              ElementsAre(HasSubstr("block-000001.tvt is missing, truncated or damaged")));
+  // With its committed checksum, the file is read and recounted.
+  TriggerProgress progress{.run = 1, .interval = {.luminosity_block = 1}};
+  Bytes contents;
+  for (const TriggerChunk& chunk : run_.chunks) {
+    if (chunk.interval.luminosity_block == 1)
+      progress.checksum = append_trigger_chunk(contents, chunk, progress.checksum);
+  }
+  auto& records = run_.find_entry(kFirstEvent + kEventCount - 1).records;
+  records.insert(records.begin(), progress);
+  EXPECT_THAT(write_and_audit(), match_error("luminosity_block=1 differs"));
 }
 
 TEST_F(AuditTest, name_trigger_record_that_claims_years) {
   run_.chunks.back().interval.end_time += std::chrono::years(10);
-  EXPECT_THAT(write_and_audit(), match_error("block-000004.tvt claims the time"));
+  EXPECT_THAT(write_and_audit(), match_error("block-000004.tvt is missing, truncated or damaged"));
   run_.entries.resize(3);  // No luminosity block is closed.
   EXPECT_THAT(write_and_audit(), match_error("block-000004.tvt claims the time"));
 }

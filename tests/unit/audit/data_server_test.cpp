@@ -221,7 +221,7 @@ class ForeignTriggerFilesTest : public DataServerTest {
   }
   TriggerFiles open_files() const {
     const Ledger ledger(std::vector{open_node_directory(directory_ / "storage-0", Role::kStorage)});
-    return {open_cluster_source(cluster_), 1, ledger.find_trigger_origin(1)};
+    return {open_cluster_source(cluster_), {1, {.ledger_id = ledger.get_summary().ledger_id}}};
   }
 };
 
@@ -232,7 +232,7 @@ TEST_F(ForeignTriggerFilesTest, read_nothing_from_a_trigger_of_another_ledger) {
   EXPECT_TRUE(files.read_file(0).is_whole);
   bind_trigger(kLedgerId + 1);
   EXPECT_THROW(files.read_file(1), std::runtime_error);
-  EXPECT_THROW(open_files(), std::runtime_error);
+  EXPECT_THROW(open_files().count_blocks(), std::runtime_error);
 
   copy_record(kStorage);
   servers_.try_emplace(kStorage, cluster_, kStorage);
@@ -248,7 +248,7 @@ TEST_F(ForeignTriggerFilesTest, read_no_copy_from_a_storage_node_of_another_ledg
   set_ledger_id(kLedgerId + 1);
   write_archive(directory_ / "storage-1", run_.entries);
   servers_.try_emplace(node, cluster_, node);
-  EXPECT_THROW(open_files(), std::runtime_error);
+  EXPECT_THROW(open_files().count_blocks(), std::runtime_error);
 }
 
 }  // namespace

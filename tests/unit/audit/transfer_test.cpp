@@ -357,7 +357,7 @@ TEST_F(TransferTest, prefer_an_original_trigger_file_to_a_placeholder) {
   const fs::path records = run_directory_.get_records_path();
   const Bytes original = read_local_file(directory_ / name).value();
   Bytes placeholder;
-  for (const TriggerChunk& chunk : parse_trigger_file(original, 1, 0).chunks) {
+  for (const TriggerChunk& chunk : TriggerIndex{.run = 1}.parse_file(original, 0).chunks) {
     TriggerChunk replacement{
         .run = 1, .interval = chunk.interval, .ends_luminosity_block = chunk.ends_luminosity_block};
     replacement.replaces_damage = true;

@@ -23,7 +23,8 @@ class TriggerFilesTest : public RecordedRunTest {
   }
 
   std::vector<uint32_t> read_time_offsets() const {
-    return TriggerFiles(open_data_directory(directory_), 1, {})
+    return TriggerFiles(open_data_directory(directory_),
+                        {.run = 1, .released_totals = {{0, {0, 0s, 1s, 0, 2}}}})
         .read_file(0)
         .chunks.at(0)
         .time_offsets;
@@ -41,6 +42,43 @@ TEST_F(TriggerFilesTest, ignore_the_times_of_other_events) {
   write_block("trigger-0", 2, {});
   write_block("storage-0/triggers", 3, {10, 20, 30});
   EXPECT_TRUE(read_time_offsets().empty());
+}
+
+Bytes encode_chunks(const std::vector<TriggerChunk>& chunks) {
+  Bytes contents;
+  for (const TriggerChunk& chunk : chunks) append_trigger_chunk(contents, chunk);
+  return contents;
+}
+
+const TriggerChunk kFirstChunk{.run = 1, .interval = {0, 0s, 1s, 0, 2}, .time_offsets = {10, 20}};
+const TriggerChunk kLastChunk{
+    .run = 1, .interval = {0, 1s, 2s, 2, 3}, .time_offsets = {30}, .ends_luminosity_block = true};
+
+TEST(TriggerIndex, read_only_the_chunks_that_the_checksum_covers) {
+  const Bytes contents = encode_chunks({kFirstChunk, kLastChunk});
+  TriggerIndex index{.run = 1, .checksums = {{0, compute_crc64(contents)}}};
+  EXPECT_TRUE(index.parse_file(contents, 0).is_whole);
+  EXPECT_TRUE(index.parse_file(encode_chunks({kFirstChunk}), 0).chunks.empty());
+  TriggerChunk other = kFirstChunk;
+  ++other.time_offsets[0];
+  EXPECT_TRUE(index.parse_file(encode_chunks({other, kLastChunk}), 0).chunks.empty());
+
+  index.checksums[0] = compute_crc64(encode_chunks({kFirstChunk}));
+  const TriggerFile file = index.parse_file(contents, 0);
+  EXPECT_TRUE(file.is_original && !file.is_whole);
+  EXPECT_EQ(file.chunks.size(), 1);
+}
+
+TEST(TriggerIndex, read_a_released_file_only_if_it_has_the_totals_of_the_ledger) {
+  const Bytes contents = encode_chunks({kFirstChunk, kLastChunk});
+  TriggerIndex index{.run = 1, .released_totals = {{0, {0, 0s, 2s, 0, 3}}}};
+  EXPECT_TRUE(index.parse_file(contents, 0).is_original);
+  EXPECT_EQ(index.parse_file(encode_chunks({kFirstChunk}), 0).chunks.size(), 1);
+  for (const TriggerInterval& totals : std::vector<TriggerInterval>{
+           {0, 0s, 2s, 0, 4}, {0, 0s, 2s, 1, 3}, {0, 0s, 3s, 0, 3}, {0, 0s, 2s, 0, 3, 1}}) {
+    index.released_totals[0] = totals;
+    EXPECT_TRUE(index.parse_file(contents, 0).chunks.empty());
+  }
 }
 
 }  // namespace

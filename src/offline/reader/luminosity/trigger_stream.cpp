@@ -4,12 +4,20 @@
 
 namespace talvik {
 
-TriggerStream::TriggerStream(const Dataset& dataset, const Ledger& ledger, RunNumber run,
-                             ErrorList& errors, size_t min_block_count)
+TriggerTime find_trigger_time(const TriggerFile& file, EventNumber event) {
+  const auto chunk = std::ranges::partition_point(file.chunks, [event](const TriggerChunk& other) {
+    return other.interval.end_event <= event;
+  });
+  if (chunk == file.chunks.end() || chunk->interval.first_event > event) return {};
+  return get_trigger_time(*chunk, event);
+}
+
+TriggerStream::TriggerStream(const Dataset& dataset, const Ledger& ledger, TriggerIndex index,
+                             ErrorList& errors)
     : dataset_(dataset),
-      was_retired_(ledger.is_retired(run)),
-      files_(dataset, run, ledger.find_trigger_origin(run)),
-      block_count_(std::max<size_t>(min_block_count, files_.count_blocks())),
+      was_retired_(ledger.is_retired(index.run)),
+      files_(dataset, std::move(index), ledger.get_node_errors()),
+      block_count_(files_.count_blocks()),
       errors_(errors) {}
 
 std::vector<TriggerTime> TriggerStream::get_times(EventNumber first_event, uint32_t count) {
@@ -61,13 +69,13 @@ bool TriggerStream::read_next_block() {
 
 void TriggerStream::check_not_retired() const {
   try {
-    if (was_retired_ || !Ledger(dataset_).is_retired(files_.get_run())) return;
+    if (was_retired_ || !Ledger(dataset_).is_retired(files_.get_index().run)) return;
   } catch (const std::runtime_error&) {
     return;  // The caller reports an unreadable ledger.
   }
   throw InputError(
       fmt::format("run={} is retired since this reader was opened; read its transferred files",
-                  files_.get_run()));
+                  files_.get_index().run));
 }
 
 // Only events that the trigger recovered from its peers may follow the end of a run.

@@ -34,6 +34,9 @@ inline TriggerTime get_trigger_time(const TriggerChunk& chunk, EventNumber event
           chunk.types.empty() ? uint16_t{0} : chunk.types[event - interval.first_event]};
 }
 
+/// Returns a time with kAbsent if `file` does not have `event`.
+TriggerTime find_trigger_time(const TriggerFile& file, EventNumber event);
+
 /// Reads the trigger record of one run in order, with one luminosity block in memory.
 class TriggerStream {
  public:
@@ -42,10 +45,11 @@ class TriggerStream {
   /// Returns a replacement for a luminosity block whose file is missing or incomplete, if any.
   using LossHandler = std::function<std::optional<TriggerChunk>(uint32_t luminosity_block)>;
 
-  /// Reads the luminosity blocks that are valid by `ledger`, and tries at least `min_block_count`.
   /// Adds contradictions between chunks to `errors`, which must outlive the stream.
-  TriggerStream(const Dataset& dataset, const Ledger& ledger, RunNumber run, ErrorList& errors,
-                size_t min_block_count = 0);
+  TriggerStream(const Dataset& dataset, const Ledger& ledger, TriggerIndex index,
+                ErrorList& errors);
+  TriggerStream(const Dataset& dataset, const Ledger& ledger, RunNumber run, ErrorList& errors)
+      : TriggerStream(dataset, ledger, read_trigger_index(ledger, run), errors) {}
 
   void set_loss_handler(LossHandler handler) { loss_handler_ = std::move(handler); }
   /// `observer` receives each valid chunk once, in order.

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/file_replacement.h"
+#include "format/released_lineage.h"
 #include "roles/trigger/record/record_repair.h"
 
 namespace talvik {
@@ -17,14 +19,24 @@ Bytes read_contents(FileSystem& file_system, const std::string& path) {
 /// Returns the intact chunks, also those after damaged bytes.
 std::vector<TriggerChunk> scan_chunks(ByteView input) {
   std::vector<TriggerChunk> chunks;
-  while (!input.empty()) {
-    if (std::optional<TriggerChunk> chunk = read_trigger_chunk(input)) {
-      chunks.push_back(std::move(*chunk));
+  for (uint64_t checksum = 0; !input.empty();) {
+    if (std::optional<TriggerChunk> chunk = read_trigger_chunk(input, checksum)) {
+      checksum = chunks.emplace_back(std::move(*chunk)).checksum;
     } else {
+      checksum = compute_crc64(input.first(1), checksum);
       input = input.subspan(1);
     }
   }
   return chunks;
+}
+
+/// Returns the file of `chunks`, and sets their checksums to those in that file.
+Bytes encode_chunks(std::vector<TriggerChunk>& chunks) {
+  Bytes contents;
+  uint64_t checksum = 0;
+  for (TriggerChunk& chunk : chunks)
+    checksum = chunk.checksum = append_trigger_chunk(contents, chunk, checksum);
+  return contents;
 }
 
 void write_contents(FileSystem& file_system, const std::string& path, ByteView contents) {
@@ -36,22 +48,77 @@ void write_contents(FileSystem& file_system, const std::string& path, ByteView c
 
 // Valid records may be only in the page cache, even after a failed sync, so all are written again.
 // A file in which records move is replaced atomically.
-uint64_t write_file(FileSystem& file_system, const std::string& path,
-                    const std::vector<TriggerChunk>& chunks) {
-  Bytes records;
-  for (const TriggerChunk& chunk : chunks) append_trigger_chunk(records, chunk);
+void write_file(FileSystem& file_system, const std::string& path, ByteView records) {
   const Bytes contents = read_contents(file_system, path);
   const bool is_prefix = std::ranges::mismatch(records, contents).in1 == records.end();
   (is_prefix ? write_contents : replace_file)(file_system, path, records);
-  return records.size();
 }
 
-/// Hides the files from `first_block` on from every reader. They keep times that exist nowhere
-/// else.
-void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin,
-                             uint32_t first_block) {
+/// True if `chunk` ends or begins at `checksum`, even if earlier bytes of its file are damaged.
+bool has_checksum(const TriggerChunk& chunk, uint64_t checksum) {
+  Bytes record;
+  return chunk.checksum == checksum || chunk.previous_checksum == checksum ||
+         append_trigger_chunk(record, chunk, chunk.previous_checksum) == checksum;
+}
+
+/// The files of one run.
+class RunFiles {
+ public:
+  RunFiles(FileSystem& file_system, const RecordOrigin& origin)
+      : file_system_(file_system),
+        origin_(origin),
+        directory_(get_run_directory_name(origin.run)),
+        names_(file_system.list_directory(directory_)) {}
+
+  size_t count_blocks() const {
+    return std::ranges::count_if(names_, [](const auto& name) { return name.ends_with(".tvt"); });
+  }
+  bool has_block(uint32_t block) const {
+    return has_file(get_trigger_record_path(origin_.run, block));
+  }
+  std::vector<TriggerChunk> read_chunks(uint32_t block) const {
+    return scan_chunks(read_file(get_trigger_record_path(origin_.run, block)));
+  }
+
+  /// True if the file with `chunks` is of the history in which `progress` was committed.
+  bool is_committed(std::span<const TriggerChunk> chunks, const TriggerProgress& progress) const {
+    const auto matches = [&](const TriggerChunk& chunk) {
+      return progress.checksum != 0 ? has_checksum(chunk, progress.checksum)
+                                    : chunk.record_id == origin_.get_record_id();
+    };
+    return std::ranges::any_of(chunks, matches) ||
+           (progress.checksum == 0 && is_valid_released_file(chunks));
+  }
+
+ private:
+  bool has_file(const std::string& path) const {
+    return std::ranges::binary_search(names_, path.substr(directory_.size() + 1));
+  }
+  Bytes read_file(const std::string& path) const {
+    return has_file(path) ? read_contents(file_system_, path) : Bytes{};
+  }
+
+  /// For a run that was open at the upgrade. The ledger must show that a process has driven it.
+  bool is_valid_released_file(std::span<const TriggerChunk> chunks) const {
+    const bool has_begun = origin_.previous_incarnation != 0 || origin_.run_id == 0 ||
+                           origin_.pending_blocks.open.interval.end_time > 0ns;
+    return has_begun && !chunks.empty() && std::ranges::none_of(chunks, &TriggerChunk::record_id) &&
+           count_released_blocks(read_file(get_trigger_lineage_path(origin_.run)),
+                                 origin_.previous_incarnation) == kAllLuminosityBlocks;
+  }
+
+  FileSystem& file_system_;
+  const RecordOrigin& origin_;
+  std::string directory_;
+  std::vector<std::string> names_;
+};
+
+}  // namespace
+
+void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin) {
   const std::string directory = get_run_directory_name(origin.run);
-  const std::string first_path = get_trigger_record_path(origin.run, first_block);
+  const std::string first_path =
+      get_trigger_record_path(origin.run, origin.pending_blocks.open.interval.luminosity_block);
   for (const std::string& name : file_system.list_directory(directory)) {
     const std::string path = fmt::format("{}/{}", directory, name);
     if (path < first_path || !path.ends_with(".tvt")) continue;
@@ -60,75 +127,59 @@ void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin
   file_system.sync_directory(directory);
 }
 
-/// `restore-log` frees the number of a run that no archive has. A missing reservation alone proves
-/// nothing, because `origin` may come from an outdated manager. The lineage of an earlier release
-/// lacks `run_id`, so it must have the last trigger process, unless the run has stopped. A record
-/// without a lineage is valid only if the ledger shows that some process has driven the run.
-bool is_record_of_lost_run(const TriggerLineage& lineage, const RecordOrigin& origin) {
-  if (lineage.incarnations.empty()) {
-    const TriggerInterval& committed = origin.pending_blocks.open.interval;
-    return origin.run_id != 0 && origin.previous_incarnation == 0 && committed.end_time == 0ns;
-  }
-  if (origin.is_stopped &&
-      std::ranges::count(lineage.incarnations, TriggerLineage::kRunIdMarker) == 0) {
-    return false;
-  }
-  return lineage.is_superseded_by(origin.run_id) &&
-         std::ranges::count(lineage.incarnations, origin.previous_incarnation) == 0;
-}
-
-void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {
-  TriggerLineage& lineage = record.lineage;
-  lineage = parse_lineage_file(read_contents(file_system, get_trigger_lineage_path(origin.run)));
-  if (!record.is_new && is_record_of_lost_run(lineage, origin)) {
-    rename_superseded_files(file_system, origin, 0);
-    lineage = {};
-    record.is_new = true;
-  } else if (lineage.is_superseded_by(origin.previous_incarnation)) {
-    rename_superseded_files(file_system, origin, lineage.confirmed_block_count);
-    record.is_new = true;
-  }
-  if (origin.is_stopped) return;
-  const uint64_t marker = origin.run_id != 0 ? TriggerLineage::kRunIdMarker : 0;
-  for (const uint64_t incarnation :
-       {marker, origin.run_id, origin.previous_incarnation, origin.incarnation}) {
-    if (incarnation != 0 && std::ranges::count(lineage.incarnations, incarnation) == 0) {
-      lineage.incarnations.push_back(incarnation);
-    }
-  }
-  lineage.confirmed_block_count = std::max(lineage.confirmed_block_count, origin.get_first_block());
-  write_lineage(file_system, origin.run, lineage);
-}
-
-}  // namespace
-
-void write_lineage(FileSystem& file_system, RunNumber run, const TriggerLineage& lineage) {
-  replace_file(file_system, get_trigger_lineage_path(run), encode_lineage_file(lineage));
-}
-
 RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin) {
-  const RunNumber run = origin.run;
-  const uint32_t first_block = origin.get_first_block();
-  const std::string directory = get_run_directory_name(run);
-  RecoveredRecord record;
-  record.is_new = !std::ranges::binary_search(file_system.list_directory(""), directory);
+  const std::string directory = get_run_directory_name(origin.run);
+  const bool had_directory = std::ranges::binary_search(file_system.list_directory(""), directory);
   file_system.create_directories(directory);
-  recover_lineage(file_system, origin, record);
-  const std::vector<std::string> names = file_system.list_directory(directory);
+  const RunFiles files(file_system, origin);
+  const TriggerProgress& open = origin.pending_blocks.open;
+  const uint32_t open_block = open.interval.luminosity_block;
+  RecoveredRecord record;
   ChunksByLuminosityBlock chunks;
-  for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
-    const std::string path = get_trigger_record_path(run, block);
-    if (std::ranges::binary_search(names, path.substr(directory.size() + 1))) {
-      (block < first_block ? record.chunks : chunks[block]) =
-          scan_chunks(read_contents(file_system, path));
-    } else if (block >= origin.pending_blocks.open.interval.luminosity_block) {
-      break;
-    }
+  for (const TriggerProgress& closed : origin.pending_blocks.closed) {
+    std::vector<TriggerChunk> block_chunks = files.read_chunks(closed.interval.luminosity_block);
+    if (files.is_committed(block_chunks, closed))
+      chunks[closed.interval.luminosity_block] = std::move(block_chunks);
+  }
+
+  // An empty open block has the checksum of the previous one.
+  std::vector<TriggerChunk> previous_chunks;
+  if (open_block > 0) previous_chunks = files.read_chunks(open_block - 1);
+  if (!files.is_committed(previous_chunks, open)) previous_chunks.clear();
+  std::vector<TriggerChunk> open_chunks = files.read_chunks(open_block);
+  const bool is_continued = !previous_chunks.empty() || files.is_committed(open_chunks, open);
+  const bool is_unused = had_directory && files.count_blocks() == (files.has_block(0) ? 1 : 0) &&
+                         open_chunks.empty() && open_block == 0 &&
+                         open.get_end() == get_start_position(open.interval);
+  record.is_missing = !is_continued && !is_unused;
+  if (origin.pending_blocks.closed.empty()) record.chunks = std::move(previous_chunks);
+  // A history begins on a disk with rename_superseded_files, so all later files belong to it.
+  if (is_continued && files.has_block(open_block)) {
+    chunks[open_block] = std::move(open_chunks);
+    for (uint32_t block = open_block + 1; files.has_block(block); ++block)
+      chunks[block] = files.read_chunks(block);
   }
   repair_chunks(origin.pending_blocks, chunks);
+
+  RecordEnd& end = record.end;
+  end = {.luminosity_block = open_block, .previous_checksum = open.checksum};
+  if (!is_continued) end.replacement.emplace();
   for (auto& [block, block_chunks] : chunks) {
-    record.file_sizes[block] =
-        write_file(file_system, get_trigger_record_path(run, block), block_chunks);
+    // The file of a closed block is final: no other one could have its checksum.
+    if (block >= open_block) {
+      Bytes contents = encode_chunks(block_chunks);
+      if (!block_chunks.empty()) {
+        const TriggerChunk& last = block_chunks.back();
+        end = {block, contents.size(), last.checksum, end.previous_checksum};
+        if (get_end_position(last.interval, last.ends_luminosity_block) > open.get_end())
+          end.previous_checksum = last.checksum;
+      }
+      if (is_continued) {
+        write_file(file_system, get_trigger_record_path(origin.run, block), contents);
+      } else {
+        end.replacement = std::move(contents);
+      }
+    }
     std::ranges::move(block_chunks, std::back_inserter(record.chunks));
   }
   file_system.sync_directory(directory);

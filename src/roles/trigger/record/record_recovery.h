@@ -1,11 +1,9 @@
-// Reads the uncommitted part of the trigger record after a restart, and repairs it.
+// Reads the uncommitted part of the trigger record after a restart, and repairs it. Only files that
+// have a committed checksum are continued; see journal/trigger-checksums.md.
 #pragma once
 
-#include <map>
-
 #include "base/disk.h"
-#include "format/trigger_lineage.h"
-#include "ledger/ledger_file.h"
+#include "ledger/trigger_progress.h"
 
 namespace talvik {
 
@@ -15,29 +13,36 @@ struct RecordOrigin {
   PendingLuminosityBlocks pending_blocks;
   uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
   uint64_t incarnation = 0;
-  bool is_stopped = false;
   uint64_t run_id = 0;  ///< Differs between runs with one number. 0 if the ledger has none.
 
-  /// The first luminosity block without a LuminosityBlock record.
-  uint32_t get_first_block() const {
-    return pending_blocks.open.interval.luminosity_block - pending_blocks.closed.size();
-  }
+  /// See TriggerChunk::record_id.
+  uint64_t get_record_id() const { return run_id != 0 ? run_id : run; }
+};
+
+/// Where the next chunk is written.
+struct RecordEnd {
+  uint32_t luminosity_block = 0;  ///< Of the last file that has chunks.
+  uint64_t file_size = 0;
+  uint64_t file_checksum = 0;
+  uint64_t previous_checksum = 0;  ///< See TriggerChunk.
+  /// If set, the files from the ledger's open block on are of another history. Before the next
+  /// chunk, they are renamed, and the file of `luminosity_block` gets these contents.
+  std::optional<Bytes> replacement;
 };
 
 struct RecoveredRecord {
   /// The chunks from the last committed luminosity block on, which shows whether the run has ended.
   /// Lost chunks are replaced by chunks without times; see `repair_chunks`.
   std::vector<TriggerChunk> chunks;
-  bool is_new = false;  ///< The previous process has not opened the run on this disk.
-  TriggerLineage lineage;
-  std::map<uint32_t, uint64_t> file_sizes;  ///< By uncommitted luminosity block.
+  bool is_missing = false;  ///< The disk lacks the record that the ledger has committed.
+  RecordEnd end;
 };
 
-/// Renames the files that a process on another disk has superseded, cuts off a torn last chunk,
-/// keeps every intact one, extends the lineage, and syncs the result. Throws std::system_error.
+/// Cuts off a torn last chunk, keeps every intact one, and syncs the result. It changes no file of
+/// another history, because `origin` may be from an outdated manager. Throws std::system_error.
 RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin);
 
-/// Replaces the lineage of `run` atomically, without syncing its directory.
-void write_lineage(FileSystem& file_system, RunNumber run, const TriggerLineage& lineage);
+/// Renames the files from the ledger's open block on. They keep times that exist nowhere else.
+void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin);
 
 }  // namespace talvik

@@ -64,6 +64,8 @@ bool distribute_totals(TriggerInterval totals, std::vector<TriggerChunk>& chunks
 /// Returns chunks that add up to `committed`, with those of `intact` that lie within it.
 std::vector<TriggerChunk> restore_block(const TriggerProgress& committed,
                                         std::span<const TriggerChunk> intact) {
+  const auto last = std::ranges::find(intact, committed.checksum, &TriggerChunk::checksum);
+  if (committed.checksum != 0 && last != intact.end()) return {intact.begin(), last + 1};
   std::vector<TriggerChunk> chunks;
   RecordPosition position = get_start_position(committed.interval);
   const auto add_gap = [&](RecordPosition end) {

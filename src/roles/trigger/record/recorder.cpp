@@ -43,32 +43,36 @@ bool merge_chunk(TriggerChunk& chunk, const TriggerChunk& next) {
 
 /// The files of one run.
 struct Recorder::Files {
-  RunNumber run = 0;
-  std::optional<uint32_t> open_block;
-  std::unique_ptr<File> file;
-  std::map<uint32_t, uint64_t> synced_sizes;  // By luminosity block; only the latest ones.
-  TriggerLineage lineage;
-
-  void confirm_blocks(FileSystem& file_system, uint32_t block_count) {
-    if (block_count <= lineage.confirmed_block_count) return;
-    write_lineage(file_system, run, {lineage.incarnations, block_count});
-    lineage.confirmed_block_count = block_count;
-  }
+  RecordOrigin origin;
+  RecordEnd end;
+  std::unique_ptr<File> file;  // Of `end.luminosity_block`.
+  bool are_renamed = false;
 
   // After a failure, the next call writes the same record, or a longer one, at the same offset.
-  void write_chunk(FileSystem& file_system, const TriggerChunk& chunk) {
-    const uint32_t block = chunk.interval.luminosity_block;
-    if (open_block != block) {
-      file = file_system.open_file(get_trigger_record_path(run, block));
-      file_system.sync_directory(get_run_directory_name(run));
-      open_block = block;
-      synced_sizes.erase(synced_sizes.begin(), synced_sizes.lower_bound(block));
+  void write_chunk(FileSystem& file_system, TriggerChunk& chunk) {
+    if (end.replacement && !are_renamed) {
+      rename_superseded_files(file_system, origin);
+      are_renamed = true;
     }
+    const uint32_t block = chunk.interval.luminosity_block;
+    if (block != end.luminosity_block) {
+      file.reset();
+      end = {.luminosity_block = block, .previous_checksum = end.previous_checksum};
+    }
+    if (!file) {
+      std::unique_ptr<File> opened =
+          file_system.open_file(get_trigger_record_path(chunk.run, block));
+      file_system.sync_directory(get_run_directory_name(chunk.run));
+      file = std::move(opened);
+    }
+    if (end.replacement) file->write(0, *end.replacement);
     Bytes record;
-    append_trigger_chunk(record, chunk);
-    file->write(synced_sizes[block], record);
+    chunk.record_id = origin.get_record_id();
+    chunk.previous_checksum = end.previous_checksum;
+    chunk.checksum = append_trigger_chunk(record, chunk, end.file_checksum);
+    file->write(end.file_size, record);
     file->sync();
-    synced_sizes[block] += record.size();
+    end = {block, end.file_size + record.size(), chunk.checksum, chunk.checksum};
   }
 };
 
@@ -76,10 +80,8 @@ Recorder::Recorder(DiskQueue& disk, ChunkCallback on_synced)
     : disk_(disk), on_synced_(std::move(on_synced)) {}
 
 void Recorder::open_run(const RecordOrigin& origin, ReadCallback on_read) {
-  origin_ = origin;
-  confirmed_block_count_ = 0;
   on_read_ = std::move(on_read);
-  files_ = std::make_shared<Files>(Files{.run = origin.run});
+  files_ = std::make_shared<Files>(Files{origin});
   unwritten_.clear();
 }
 
@@ -109,10 +111,9 @@ void Recorder::submit_space_query() {
 void Recorder::submit_read() {
   auto record = std::make_shared<RecoveredRecord>();
   disk_.submit(
-      [files = files_, record, origin = origin_](FileSystem& file_system) {
-        *record = recover_record(file_system, origin);
-        files->lineage = record->lineage;
-        files->synced_sizes = record->file_sizes;
+      [files = files_, record](FileSystem& file_system) {
+        *record = recover_record(file_system, files->origin);
+        files->end = record->end;
       },
       [this, files = files_, record](std::error_code error, Time now) {
         if (finish_job(*files, error, now)) std::exchange(on_read_, nullptr)(*record, now);
@@ -123,12 +124,9 @@ void Recorder::submit_write() {
   while (unwritten_.size() > 1 && merge_chunk(unwritten_[0], unwritten_[1])) {
     unwritten_.erase(unwritten_.begin() + 1);
   }
-  auto chunk = std::make_shared<const TriggerChunk>(unwritten_.front());
+  auto chunk = std::make_shared<TriggerChunk>(unwritten_.front());
   disk_.submit(
-      [files = files_, chunk, block_count = confirmed_block_count_](FileSystem& file_system) {
-        files->confirm_blocks(file_system, block_count);
-        files->write_chunk(file_system, *chunk);
-      },
+      [files = files_, chunk](FileSystem& file_system) { files->write_chunk(file_system, *chunk); },
       [this, files = files_, chunk](std::error_code error, Time now) {
         if (!finish_job(*files, error, now)) return;
         unwritten_.pop_front();
@@ -141,7 +139,8 @@ bool Recorder::finish_job(const Files& files, std::error_code error, Time now) {
   has_job_ = false;
   const std::string previous_error = std::exchange(error_, error ? error.message() : "");
   if (error) {
-    if (error_ != previous_error) spdlog::error("trigger record of run={}: {}", files.run, error_);
+    if (error_ != previous_error)
+      spdlog::error("trigger record of run={}: {}", files.origin.run, error_);
     retry_time_ = now + kRetryDelay;
     return false;
   }

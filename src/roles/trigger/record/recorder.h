@@ -13,15 +13,14 @@ class Recorder {
   using ChunkCallback = std::function<void(const TriggerChunk&, Time now)>;
   using ReadCallback = std::function<void(const RecoveredRecord&, Time now)>;
 
-  /// `on_synced` receives the appended chunks, in order, once they are durable.
+  /// `on_synced` receives the appended chunks, in order and with their checksums, once they are
+  /// durable.
   Recorder(DiskQueue& disk, ChunkCallback on_synced);
 
   /// Switches to the run and drops the chunks that are not yet written. `on_read` receives the
   /// result of `recover_record`. No chunk may be appended before then.
   void open_run(const RecordOrigin& origin, ReadCallback on_read);
   void append(TriggerChunk chunk);
-  /// Notes in the lineage, with the next chunk, that `block_count` luminosity blocks are committed.
-  void confirm_blocks(uint32_t block_count) { confirmed_block_count_ = block_count; }
   /// Starts the next disk job, if any is due. A failed job is repeated.
   void advance(Time now);
   /// How long the disk has kept chunks waiting.
@@ -39,9 +38,7 @@ class Recorder {
 
   DiskQueue& disk_;
   ChunkCallback on_synced_;
-  ReadCallback on_read_;  // Set until the run has been read.
-  RecordOrigin origin_;
-  uint32_t confirmed_block_count_ = 0;
+  ReadCallback on_read_;          // Set until the run has been read.
   std::shared_ptr<Files> files_;  // Used only by disk jobs.
   std::deque<TriggerChunk> unwritten_;
   bool has_job_ = false;

@@ -26,6 +26,7 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
   if (interval.end_time > interval.start_time) progress.ends_in_pause = interval.paused_time > 0ns;
   progress.ends_luminosity_block = chunk.ends_luminosity_block;
   progress.ends_run = chunk.ends_run;
+  progress.checksum = chunk.checksum;
   if (!chunk.replaces_damage) progress.corrections = chunk.corrections;
   blocks_.add_progress(progress);
   return true;
