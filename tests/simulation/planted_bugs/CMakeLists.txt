@@ -96,7 +96,7 @@ talvik_plant_race_bug(shared_fencing_token ledger/ledger_state.cpp
   RefuseLateWritesOfReplacedProcess "unfenced write")
 # The hardware gets credit although a readout has not answered.
 talvik_plant_race_bug(unanswered_credit roles/trigger/broadcaster.cpp
-  "if (link.down || link.mask_end" "if (!link.limit || link.down || link.mask_end"
+  "if (link.down || link.is_masked" "if (!link.limit || link.down || link.is_masked"
   GrantNoCreditBeforeEveryReadoutHasStarted "early credit|unjustified loss")
 # An outcome commits before the record of its trigger is durable.
 talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp
