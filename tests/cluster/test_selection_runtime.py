@@ -118,3 +118,10 @@ def test_allow_long_initialization_in_first_event(cluster):
     settings = create_settings(cluster, "", "static const int is_initialized = sleep(40)")
     check_verdicts(cluster, {**settings, "selection.timeout": "3s", "storage.timeout": "1s",
                              "manager.source_timeout": "1s", "selection.spare_workers": 0})
+
+
+def test_load_selection_that_does_not_link_its_runtime(cluster):
+    """`cc -shared` links neither the math library nor the C++ runtime, and reports no error."""
+    check_verdicts(cluster, create_settings(cluster, "#include <cmath>",
+                                            "if (std::cos(event->event) > 1) return 1",
+                                            "-nodefaultlibs", "-lc"))

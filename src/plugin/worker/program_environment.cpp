@@ -47,10 +47,14 @@ void load_as_program(const std::string& path) {
   // This program's own copy of the unwinder fills its register table at its first use. It needs
   // that table to catch an exception that the selection's copy has raised.
   _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
-  if (dlopen(path.c_str(), RTLD_NOW | RTLD_GLOBAL) == nullptr &&
-      std::string_view(dlerror()).ends_with("static TLS block")) {
-    restart_with_more_static_tls();
-  }
+  const auto fails_with = [](const char* library, std::string_view text) {
+    return dlopen(library, RTLD_NOW | RTLD_GLOBAL) == nullptr &&
+           std::string_view(dlerror()).find(text) != std::string_view::npos;
+  };
+  // `cc -shared` links neither the C++ runtime nor the math library, which that runtime loads.
+  if (fails_with(path.c_str(), "undefined symbol"))
+    dlopen("libstdc++.so.6", RTLD_NOW | RTLD_GLOBAL);
+  if (fails_with(path.c_str(), "static TLS block")) restart_with_more_static_tls();
 }
 
 void start_slot_thread(std::function<void()> function) {
