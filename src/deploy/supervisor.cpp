@@ -47,6 +47,13 @@ void Supervisor::start_nodes() {
   driver_.start_nodes();
   is_whole_cluster() ? driver_.wait_for_cluster() : driver_.wait_for_nodes(kHostStartupTime);
   driver_.stop_monitor();
+  const auto has_selection = [](NodeId node) {
+    return node.role == Role::kManager || node.role == Role::kFilter;
+  };
+  // A service runs in the foreground, and its restart is no command.
+  if (!is_whole_cluster() && !options_.foreground &&
+      std::ranges::any_of(deployment_.nodes, has_selection))
+    edit_check_end_ = get_monotonic_time() + driver_.get_stall_timeout();
 }
 
 int Supervisor::supervise_nodes() {
@@ -59,6 +66,7 @@ int Supervisor::supervise_nodes() {
         [](const PendingRequest& request) { return !request.client.is_connected(); });
     update_monitor();
     advance_reload();
+    apply_common_edit();
     if (signals_.is_stop_requested() || !stop_requests_.empty()) result = advance_stop();
   }
   driver_.stop_cluster();
@@ -89,7 +97,7 @@ void Supervisor::handle_request(SupervisorClient client) {
 void Supervisor::update_monitor() {
   const bool is_needed = signals_.is_stop_requested() || !stop_requests_.empty() ||
                          !reload_requests_.empty() || !retiring_nodes_.empty() ||
-                         !stopped_retired_nodes_.empty();
+                         !stopped_retired_nodes_.empty() || edit_check_end_;
   if (std::exchange(is_monitoring_, is_needed) == is_needed) return;
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();

@@ -56,6 +56,8 @@ class Supervisor {
   /// Applies this host's [selection] if the active manager runs here. Returns why the reload must
   /// wait for that, or an empty string.
   std::string apply_selection(const ClusterStatus* status);
+  /// Applies an edit of [selection] if this host, every manager and every filter have it.
+  void apply_common_edit();
   void advance_reload();
 
   Config source_;
@@ -76,6 +78,8 @@ class Supervisor {
   bool is_selection_checked_ = true;      // Since the last reload.
   std::optional<Command> apply_command_;  // While the filters prepare its menu.
   Result selection_result_;               // Its message follows that of the reload.
+  std::optional<Time> edit_check_end_;    // Set while apply_common_edit is undecided.
+  Time next_edit_check_time_;
   bool is_monitoring_ = false;
   Time next_report_time_;
 };

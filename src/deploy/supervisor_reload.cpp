@@ -1,13 +1,16 @@
-// The part of Supervisor that adds and retires nodes.
+// The part of Supervisor that adds and retires nodes, and applies [selection].
 #include <fmt/core.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/random.h"
 #include "config/membership.h"
 #include "deploy/status_text.h"
 #include "deploy/supervisor.h"
 #include "format/segment_file.h"
+#include "http/client.h"
 #include "offline/reader/node_files.h"
 #include "plugin/selection/menu_setup.h"
 
@@ -16,6 +19,7 @@ namespace {
 
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kListingTimeout = 5s;
+constexpr Duration kEditCheckInterval = 500ms;
 
 bool is_checking_copies(const ClusterStatus& status) {
   return std::ranges::any_of(status.storage_nodes, [&](const StorageReport& node) {
@@ -97,6 +101,25 @@ bool has_joined(const ClusterStatus& status, NodeId node) {
   }
   return node.role != Role::kStorage ||
          (node.index < status.storage_nodes.size() && status.storage_nodes[node.index].up);
+}
+
+/// The applied table came from a manager's file. If all of them now have the same other one, that
+/// file was edited.
+bool is_common_selection(const Config& config, const ClusterStatus& status) {
+  const std::string hash = compute_selection_hash(config);
+  if (hash != status.menu.selection_hash) return false;
+  for (const FilterReport& filter : status.filters) {
+    if (!filter.retired && (!is_reporting(filter) || filter.has_other_settings)) return false;
+  }
+  for (uint16_t index = 0; index < config.cluster.managers; ++index) {
+    const httplib::Result response = send_http_request(config, {Role::kManager, index},
+                                                       "/v1/status?local=true", kEditCheckInterval);
+    if (!response) return false;
+    const auto document = nlohmann::json::parse(response->body, nullptr, false);
+    const nlohmann::json::json_pointer pointer("/menu/selection_hash");
+    if (!document.contains(pointer) || document[pointer] != hash) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -272,6 +295,29 @@ std::string Supervisor::apply_selection(const ClusterStatus* status) {
           ? Result{0, fmt::format("; its selection applies from run {}", result.run + 1)}
           : Result{1, ", but " + result.message};
   return {};
+}
+
+void Supervisor::apply_common_edit() {
+  const Time now = get_monotonic_time();
+  const ClusterStatus* status = driver_.get_status();
+  if (!edit_check_end_ || now < next_edit_check_time_) return;
+  next_edit_check_time_ = now + kEditCheckInterval;
+  if (now > *edit_check_end_ || (status != nullptr && !status->menu.ignores_cluster_file))
+    return edit_check_end_.reset();
+  if (status == nullptr || !is_common_selection(deployment_.config, *status)) return;
+  // All hosts send one `request_id`, so the filters start the selection once.
+  const std::string hash = status->menu.selection_hash;
+  const CommandResult result = driver_.submit_command(
+      {.kind = Command::kApply,
+       .request_id = combine_seeds(compute_crc64(view_text(hash)), status->epoch),
+       .selection_hash = hash},
+      0s);
+  if (result.status == CommandResult::kNotActive) return;
+  edit_check_end_.reset();
+  console_.print_message(
+      result.status == CommandResult::kCommitted
+          ? fmt::format("the changed selection applies from run {}", result.run + 1)
+          : result.message);
 }
 
 void Supervisor::advance_reload() {

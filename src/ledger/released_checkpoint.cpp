@@ -1,5 +1,7 @@
 #include "ledger/released_checkpoint.h"
 
+#include <filesystem>
+
 namespace talvik {
 namespace {
 
@@ -20,6 +22,14 @@ static void convert_menu_origin(MenuOrigin& origin, const std::string& library,
   origin.settings_hash = origin.is_configured && manager != baselines.end()
                              ? manager->hash
                              : origin.settings_hash ^ compute_crc64(view_text(library));
+}
+
+bool is_released_origin(const MenuOrigin& origin, const std::string& library,
+                        const std::string& file_library, uint64_t file_hash) {
+  using std::filesystem::path;
+  return origin.is_configured && path(library).filename() != path(file_library).filename() &&
+         (origin.settings_hash ^ compute_crc64(view_text(library))) ==
+             (file_hash ^ compute_crc64(view_text(file_library)));
 }
 
 void convert_released_menu_record(LedgerState& state, const LedgerRecord& record) {

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <sstream>
 
 #include "base/checksum.h"
+#include "base/random.h"
 #include "base/system.h"
 
 namespace talvik {
@@ -36,6 +38,13 @@ std::vector<std::string> list_selection_files(const std::string& text) {
   return paths;
 }
 
+std::string remove_dependency_checksums(const std::string& text) {
+  SelectionVersion version = parse_selection_version(text);
+  for (std::string& dependency : version.dependencies)
+    dependency = dependency.substr(0, dependency.find('+', dependency.rfind('=')));
+  return format_selection_version(version);
+}
+
 std::optional<uint64_t> compute_file_checksum(int descriptor, uint64_t offset, uint64_t size,
                                               uint64_t seed) {
   for (Bytes chunk(64 << 10); size > 0;) {
@@ -48,6 +57,12 @@ std::optional<uint64_t> compute_file_checksum(int descriptor, uint64_t offset, u
     size -= count;
   }
   return seed;
+}
+
+std::optional<uint64_t> read_change_stamp(const std::string& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return std::nullopt;
+  return combine_seeds(combine_seeds(status.st_ino, status.st_ctim.tv_sec), status.st_ctim.tv_nsec);
 }
 
 std::optional<std::string> identify_selection_file(const std::string& path) {

@@ -1,6 +1,7 @@
 """Filters and `talvik replay` resolve a selection's libraries alike, and notice other builds."""
 
 import json
+import os
 import signal
 import subprocess
 
@@ -224,6 +225,27 @@ def test_keep_workers_if_dependency_is_touched(cluster, worker_start):
     check_verdicts(cluster, 0)
 
 
+def test_charge_no_event_for_the_checksum_of_a_touched_dependency(cluster):
+    helper = install_helper(cluster.directory / "site", 0)
+    library = compile_library(cluster.directory / "libselection.so", f"""
+        #include <utime.h>
+        extern int remainder_value;
+        static int read_remainder(void) {{
+          static int call_count;
+          if (++call_count == 100) utime("{helper}", 0);
+          return remainder_value;
+        }}
+        #undef REMAINDER
+        #define REMAINDER read_remainder()
+        #include "modulo_plugins.c"
+        """, "-x", "none", helper, f"-Wl,-rpath,{helper.parent}")
+    os.truncate(helper, 6 << 30)  # A sparse file, whose checksum takes longer than the timeout.
+    cluster.run({"selection.accept_fraction": None, "selection.plugin": library,
+                 "cluster.filters": 1, "selection.worker_start": "fork",
+                 "selection.timeout": "500ms"})
+    check_verdicts(cluster, 0)
+
+
 @pytest.fixture
 def model_settings(cluster):
     """The selection reads its remainder from the file `model` for each event."""
@@ -249,12 +271,35 @@ def replace_model(cluster, text):
     (cluster.directory / "next").replace(cluster.directory / "model")
 
 
-def test_give_no_verdict_from_changed_selection_file(cluster, model_settings):
+def link_model(cluster, text):
+    (cluster.directory / f"model-{text}").write_text(text)
+    (cluster.directory / "next").symlink_to(f"model-{text}")
+    (cluster.directory / "next").replace(cluster.directory / "model")
+
+
+def overwrite_model(cluster, text):
+    """Keeps the inode and the modification time, like `cp -p` of a reproducible build."""
+    cluster.control("pause")
+    cluster.wait_for_status(lambda status: status["paused_time_s"] > 0.5 and
+                            status["decided_below"] == status["triggered"])
+    with (cluster.directory / "model").open("r+b", 0) as file:
+        file.write(text.encode())
+        os.utime(file.fileno(), (1, 1))
+    cluster.control("resume")
+
+
+@pytest.mark.parametrize("change_model", [replace_model, link_model, overwrite_model])
+def test_give_no_verdict_from_changed_selection_file(cluster, model_settings, change_model):
+    if change_model is link_model:
+        link_model(cluster, "0")
+    os.utime(cluster.directory / "model", (1, 1))
     cluster.up(model_settings)
     cluster.control("start")
     cluster.wait_for_events(200)
-    replace_model(cluster, "1")
-    cluster.wait_for_status(lambda status: all(node["menu_error"] for node in status["filters"]))
+    change_model(cluster, "1")
+    end_event = cluster.get_status()["triggered"] + 2000
+    cluster.wait_for_status(lambda status: status["decided_below"] > end_event or all(
+        node["menu_error"] for node in status["filters"]))
     replace_model(cluster, "0")
     cluster.wait_for_status(lambda status: all(node["slots"] for node in status["filters"]))
     stop_run(cluster)

@@ -209,28 +209,32 @@ void TableReader::read_text(std::string_view key, std::string& target) {
 
 // Also replaces the value, or element `index` of the array, in the document.
 std::filesystem::path TableReader::resolve_path(std::string_view key, size_t index,
-                                                std::string_view text) {
+                                                std::string_view text, bool keeps_links) {
   toml::node& value = *state_.table.get(key);
   toml::node& node = value.is_array() ? value.as_array()->at(index) : value;
   if (!node.is_string()) throw InputError("expected a path in quotes");
   std::filesystem::path path(text);
   if (path.empty() || path.is_absolute()) return path;
-  if (is_from_file(node)) path = std::filesystem::path(state_.file_name).parent_path() / path;
+  const std::filesystem::path directory =
+      std::filesystem::absolute(".") /
+      (is_from_file(node) ? std::filesystem::path(state_.file_name).parent_path() : "");
   std::error_code error;
-  path = std::filesystem::weakly_canonical(std::filesystem::absolute(path), error);
+  path = keeps_links ? weakly_canonical(directory, error) / path.lexically_normal()
+                     : weakly_canonical(directory / path, error);
   if (error) throw InputError("cannot resolve the path: " + error.message());
   *node.as_string() = path.string();
   return path;
 }
 
 void TableReader::read_path(std::string_view key, std::filesystem::path& target) {
-  read_value(key, target, [&](std::string_view text) { return resolve_path(key, 0, text); });
+  read_value(key, target, [&](std::string_view text) { return resolve_path(key, 0, text, false); });
   record_value(key, target.filename());
 }
 
 void TableReader::read_paths(std::string_view key, std::vector<std::string>& target) {
   size_t index = 0;
-  read_list(key, target, [&](std::string_view text) { return resolve_path(key, index++, text); });
+  read_list(key, target,
+            [&](std::string_view text) { return resolve_path(key, index++, text, true); });
 }
 
 void TableReader::read_json(std::string_view key, std::string& target) {

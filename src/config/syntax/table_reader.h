@@ -102,7 +102,7 @@ class TableReader {
   void read_text(std::string_view key, std::string& target);
   /// A relative path starts at the file's directory, or for an override at the working directory.
   void read_path(std::string_view key, std::filesystem::path& target);
-  /// Like read_path, for an array or a single path.
+  /// Like read_path, for an array or a single path. It does not resolve their symbolic links.
   void read_paths(std::string_view key, std::vector<std::string>& target);
   /// Converts the table [key], whatever keys it has, to a JSON object.
   void read_json(std::string_view key, std::string& target);
@@ -119,7 +119,8 @@ class TableReader {
   static std::string format_integer(uint64_t value);
   static std::string format_number(double value);
   static size_t find_name(std::string_view text, const std::vector<std::string_view>& names);
-  std::filesystem::path resolve_path(std::string_view key, size_t index, std::string_view text);
+  std::filesystem::path resolve_path(std::string_view key, size_t index, std::string_view text,
+                                     bool keeps_links);
   void record_value(std::string_view key, std::string value);
   void visit_scalars(std::string_view key, bool allow_array,
                      const std::function<void(std::string_view)>& visitor);

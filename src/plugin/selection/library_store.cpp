@@ -20,8 +20,9 @@ fs::path get_selection_library_path(const fs::path& library) {
   return library.empty() ? get_private_file_path("libbuiltin_selection.so") : library;
 }
 
-LibraryStore::LibraryStore(fs::path cache_directory)
-    : cache_directory_(std::move(cache_directory)),
+LibraryStore::LibraryStore(fs::path own_path, fs::path cache_directory)
+    : own_path_(std::move(own_path)),
+      cache_directory_(std::move(cache_directory)),
       builtin_library_(std::make_shared<SealedLibrary>(get_selection_library_path({}))) {}
 
 LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request,
@@ -31,11 +32,15 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
   const std::lock_guard lock(cache_mutex_);
   const fs::path path = code.library;
   try {
-    Library library = std::make_shared<SealedLibrary>(path);
+    std::error_code error;
+    const bool uses_own_path = !exists(path, error) && exists(own_path_, error);
+    Library library = std::make_shared<SealedLibrary>(uses_own_path ? own_path_ : path);
+    // That directory may hold the dependencies of another release.
+    if (uses_own_path && library->uses_origin()) library = std::make_shared<SealedLibrary>(path);
     if (library->get_digest() != code.digest) {
-      throw InputError(fmt::format("{} has sha256={:.16}, but the menu has sha256={:.16}",
-                                   code.library, format_digest(library->get_digest()),
-                                   format_digest(code.digest)));
+      throw InputError(fmt::format(
+          "{} has sha256={:.16}, but the menu has sha256={:.16}", library->get_path().string(),
+          format_digest(library->get_digest()), format_digest(code.digest)));
     }
     cache_library(*library, pinned_digests);
     return library;

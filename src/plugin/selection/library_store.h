@@ -14,9 +14,9 @@ class LibraryStore {
  public:
   using Library = std::shared_ptr<const SealedLibrary>;
 
-  /// Reads the built-in library at once, and throws InputError if it cannot. An empty
-  /// `cache_directory` disables the copies.
-  explicit LibraryStore(std::filesystem::path cache_directory);
+  /// Reads the built-in library at once, and throws InputError if it cannot. `own_path` is this
+  /// host's `selection.plugin`. An empty `cache_directory` disables the copies.
+  LibraryStore(std::filesystem::path own_path, std::filesystem::path cache_directory);
 
   /// Throws InputError if no file has the requested digest. It blocks on the disk, and is
   /// thread-safe. It deletes no copy whose digest is in `pinned_digests`.
@@ -28,6 +28,7 @@ class LibraryStore {
                      const std::vector<LibraryDigest>& pinned_digests) const;
   std::filesystem::path get_cache_path(const LibraryDigest& digest) const;
 
+  std::filesystem::path own_path_;
   std::filesystem::path cache_directory_;
   Library builtin_library_;
   std::mutex cache_mutex_;

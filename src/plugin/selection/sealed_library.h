@@ -20,6 +20,7 @@ class SealedLibrary {
   const std::filesystem::path& get_path() const { return path_; }
   int get_descriptor() const { return file_.get(); }
   const LibraryDigest& get_digest() const { return digest_; }
+  bool uses_origin() const { return !inverse_edits_.empty(); }
   /// Returns the bytes that the digest covers.
   Bytes read_original_bytes() const;
 

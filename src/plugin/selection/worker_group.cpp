@@ -324,6 +324,9 @@ void WorkerGroup::handle_start_failure(std::string error) {
   if (start_method_ == WorkerStart::kSpawn && !has_filled_slots_ &&
       std::ranges::any_of(processes_, &Process::is_ready)) {
     error += " (another worker has started; if only one process can, see selection.worker_threads)";
+  } else if (request_.is_candidate && library_ && environment_.has_one_process() &&
+             !settings_.exclusive) {
+    error += " (if the running worker holds its device, set selection.exclusive)";
   }
   if (error != error_) spdlog::error("cannot start the selection: {}", error);
   error_ = std::move(error);

@@ -24,7 +24,7 @@ class WorkerPool final : public SelectionPool {
  public:
   WorkerPool(const WorkerPoolSettings& settings, EventLoop& loop)
       : event_memory_(SharedMemory::create_memory("talvik-events", settings.memory_size)),
-        libraries_(settings.cache_directory),
+        libraries_(settings.selection.plugin, settings.cache_directory),
         notification_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         environment_{settings.selection,
                      settings.source_count,

@@ -74,12 +74,11 @@ std::optional<uint64_t> compute_segment_checksum(const dl_phdr_info& library, in
   return checksum;
 }
 
-/// Returns a number that changes with the file's modification time and inode, or nothing if the
-/// file is gone. An empty `path` means `descriptor` itself.
-std::optional<uint64_t> read_file_stamp(int descriptor, const char* path = "") {
+/// Returns a number that changes with the modification time, or nothing if the file is gone.
+std::optional<uint64_t> read_modification_stamp(int descriptor) {
   struct stat status {};
-  if (fstatat(descriptor, path, &status, AT_EMPTY_PATH) != 0) return std::nullopt;
-  return combine_seeds(combine_seeds(status.st_ino, status.st_mtim.tv_sec), status.st_mtim.tv_nsec);
+  if (fstat(descriptor, &status) != 0) return std::nullopt;
+  return combine_seeds(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 /// Returns a zero byte in a private copy of the file's first page, or null if the file is gone.
@@ -96,7 +95,7 @@ const uint8_t* map_canary(const char* path) {
 
 LoadedLibraries::LoadedLibraries(std::span<const std::string> selection_files) {
   for (const std::string& path : selection_files) {
-    const std::optional<uint64_t> stamp = read_file_stamp(AT_FDCWD, path.c_str());
+    const std::optional<uint64_t> stamp = read_change_stamp(path);
     const std::optional<std::string> identity = identify_selection_file(path);
     if (!identity)
       throw InputError(fmt::format("selection.files: {} is not a readable, regular file", path));
@@ -121,7 +120,7 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
     const ByteView id = dependency.mapped_build_id = find_build_id(library);
     dependency.build_id.assign(id.begin(), id.end());
     dependency.file = FileDescriptor(open(library.dlpi_name, O_PATH | O_CLOEXEC));
-    dependency.verified_stamp = read_file_stamp(dependency.file.get()).value_or(0);
+    dependency.verified_stamp = read_modification_stamp(dependency.file.get()).value_or(0);
     dependency.canary = map_canary(library.dlpi_name);
     const FileDescriptor file = open_for_reading(dependency.file);
     const std::optional<uint64_t> checksum = compute_file_checksum(file.get());
@@ -139,7 +138,7 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
 
 // Linux sets the modification time before a write changes any page.
 bool LoadedLibraries::Dependency::has_other_contents() const {
-  const std::optional<uint64_t> stamp = read_file_stamp(file.get());
+  const std::optional<uint64_t> stamp = read_modification_stamp(file.get());
   if (!stamp || stamp == verified_stamp) return false;  // A file server may have deleted it.
   // A write that begins after this sets another time. SEEK_DATA takes the lock of the inode, so it
   // waits for an earlier one.
@@ -153,7 +152,7 @@ bool LoadedLibraries::Dependency::has_other_contents() const {
 
 bool LoadedLibraries::is_overwritten() const {
   const auto is_file_changed = [](const SelectionFile& file) {
-    return read_file_stamp(AT_FDCWD, file.path.c_str()) != file.stamp;
+    return read_change_stamp(file.path) != file.stamp;
   };
   const auto is_library_changed = [](const Dependency& dependency) {
     return dependency.has_other_contents() ||

@@ -90,8 +90,8 @@ void SlotRunner::protect_queue(int protection) const {
 }
 
 void SlotRunner::exit_if_overwritten(Task& task) const {
+  task.state = TaskState::kClaimed;  // Neither a checksum nor the exit counts against the event.
   if (!libraries_.is_overwritten()) return;
-  task.state = TaskState::kClaimed;  // The exit does not count against the event.
   std::fputs("a dependency of the selection was overwritten, so its worker exits\n", stderr);
   _exit(EXIT_FAILURE);
 }

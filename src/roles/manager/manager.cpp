@@ -137,7 +137,12 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
   for (uint16_t index = 0; index < settings_.manager_count; ++index) {
     if (!connected_managers_.contains(index)) status.unreachable_managers.push_back(index);
   }
-  if (active_) active_->fill_cluster_status(status, now);
+  if (active_) {
+    active_->fill_cluster_status(status, now);
+  } else {
+    status.menu.selection_hash = format_selection_hash(
+        settings_.reloaded_selection_hash.value_or(settings_.menu.compute_settings_hash()));
+  }
   return status;
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/load.h"
+#include "ledger/selection_version.h"
 #include "roles/manager/menus/conditions_recorder.h"
 
 namespace talvik {
@@ -250,6 +251,38 @@ TEST_F(MenuControllerTest, notice_an_edit_of_the_directory_during_an_upgrade) {
           MenuGeneration{0, 1, {{{Role::kManager, 0}, file.compute_settings_hash()}}}},
       5);
   expect_only_edit_is_reported();
+}
+
+TEST_F(MenuControllerTest, keep_another_library_that_ledger_version_4_has_configured) {
+  const MenuRequest file = create_request("site/selection.so");
+  const uint64_t hash = file.compute_settings_hash() ^ compute_crc64(view_text(file.code.library));
+  const Menu menu = resolve_menu(create_request("home/test.so"), describe_plugin(0));
+  activate_manager(file.code.library);
+  commit_records(MenuController::Records{MenuRecord{0, {true, hash}, menu}}, 4);
+  EXPECT_FALSE(get_report().ignores_cluster_file);
+  take_run();
+  EXPECT_EQ(ledger_.menus.run_menu.menu.code.library, "home/test.so");
+  activate_manager("other/selection.so");
+  EXPECT_TRUE(get_report().ignores_cluster_file);
+}
+
+TEST_F(MenuControllerTest, add_checksums_to_the_build_ids_of_an_earlier_release) {
+  const auto set_dependency = [&](const std::string& identity) {
+    versions_.fill(format_selection_version({"1", {identity}}));
+    exchange_messages();
+  };
+  activate_manager("old");
+  set_dependency("libc++.so=ab");
+  set_prescales("all=2");
+  set_dependency("libc++.so=cd+0000000000000001");
+  EXPECT_NE(get_report().next_run_error, "");
+  set_dependency("libc++.so=ab+0000000000000001");
+  EXPECT_EQ(get_report().next_run_error, "");
+  take_run();
+  EXPECT_EQ(ledger_.menus.run_menu.menu.version, versions_[0]);
+  EXPECT_EQ(get_next_prescale(), 2);
+  set_dependency("libc++.so=ab+0000000000000002");
+  EXPECT_NE(get_report().next_run_error, "");
 }
 
 TEST_F(MenuControllerTest, give_retired_filters_no_events) {

@@ -116,7 +116,7 @@ MenuController::Translation MenuController::translate_configure(const Command& c
     expected.code.library = command.menu.code.library;
     expected.code.digest = command.menu.code.digest;
     const SelectionDescription selection = describe_selection(record.menu);
-    record.origin = ledger_.menus.origin;
+    record.origin = get_next_origin();
     try {
       record.menu = resolve_menu(create_menu_request(latest_menu_, selection), selection);
     } catch (const InputError& error) {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "ledger/released_checkpoint.h"
 #include "ledger/selection_version.h"
 
 namespace talvik {
@@ -51,6 +52,7 @@ void MenuController::update(Time now) {
   if (!std::exchange(is_stale_, false) && now < update_time_ + kUpdateInterval) return;
   update_time_ = now;
   if (has_recorded_menu()) {
+    add_dependency_checksums(now);
     next_run_ = {latest_menu_, monitor_.summarize_selection(next_selection_.compute_id(),
                                                             next_selection_.description_id, now)};
   } else {
@@ -62,6 +64,29 @@ void MenuController::update(Time now) {
     candidate_ = prepare_request(*candidate_request_, candidate_generation_, now);
   update_selections(now);
   for (size_t filter = 0; filter < filters_.get_size(); ++filter) update_exclusion(filter);
+}
+
+MenuOrigin MenuController::get_next_origin() const {
+  if (!has_recorded_menu()) return {false, seed_hash_};
+  const MenuOrigin& origin = ledger_.menus.origin;
+  return is_released_origin(origin, latest_menu_.code.library, settings_.menu.code.library,
+                            seed_hash_)
+             ? MenuOrigin{true, seed_hash_}
+             : origin;
+}
+
+// Ledger version 5 has only build ids. The next run takes the checksums of those builds.
+void MenuController::add_dependency_checksums(Time now) {
+  if (latest_menu_.version != remove_dependency_checksums(latest_menu_.version)) return;
+  const uint64_t id = next_selection_.compute_id();
+  const auto farm = monitor_.summarize_selection(id, std::nullopt, now);
+  if (farm.description_id == next_selection_.description_id) return;
+  const SelectionDescription* description = monitor_.fetch_description(id, farm, now);
+  if (description == nullptr ||
+      remove_dependency_checksums(description->version) != latest_menu_.version)
+    return;
+  latest_menu_.version = description->version;
+  next_selection_.description_id = describe_selection(latest_menu_).compute_id();
 }
 
 void MenuController::read_ledger() {

@@ -64,12 +64,11 @@ class MenuController {
   }
   bool has_recorded_menu() const { return !latest_menu_.paths.empty(); }
   uint64_t get_file_hash() const { return settings_.reloaded_selection_hash.value_or(seed_hash_); }
-  MenuOrigin get_next_origin() const {
-    return has_recorded_menu() ? ledger_.menus.origin : MenuOrigin{false, seed_hash_};
-  }
+  MenuOrigin get_next_origin() const;
   bool has_unapplied_edit() const { return get_file_hash() != get_next_origin().settings_hash; }
   void read_ledger();
   Preparation prepare_request(const MenuRequest& request, uint64_t generation, Time now);
+  void add_dependency_checksums(Time now);
   void update_selections(Time now);
   void update_exclusion(uint16_t filter);
 
