@@ -75,9 +75,6 @@ class FileSystem {
   virtual void sync_directory(const std::string& path) = 0;
   virtual DiskSpace get_space() = 0;
   uint64_t get_free_bytes() { return get_space().free_bytes; }
-  /// Changes when the path of the data directory leads to another directory, as after a mount. It
-  /// may also change when the same disk is mounted again.
-  virtual uint64_t get_directory_id() { return 0; }
 };
 
 /// Runs jobs one at a time, in order, outside the state machine's thread.

@@ -6,7 +6,6 @@
 
 #include "base/paths.h"
 #include "base/posix_file_system.h"
-#include "base/random.h"
 #include "base/system.h"
 
 namespace talvik {
@@ -152,12 +151,6 @@ class PosixFileSystem final : public FileSystem {
   DiskSpace get_space() override {
     const fs::space_info space = fs::space(root_);
     return {space.available, space.capacity - space.free + space.available};
-  }
-  uint64_t get_directory_id() override {
-    struct stat status {};
-    if (stat(root_.c_str(), &status) != 0)
-      check_system_call(errno == ENOENT, "stat " + root_.string());
-    return combine_seeds(status.st_dev, status.st_ino);
   }
 
  private:
