@@ -41,7 +41,6 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - `status.triggered` lags while a new manager adopts assignments, which with a stalled trigger disk may give `not_triggered` for a fired event. [outcomes]
 
 **Selection**
-- A new manager forgets the conditions of open blocks, so `conditions_differ` misses a difference across a failover. [connectors]
 - `make_selection_plugin_v2` ignores a private `load_conditions`, or one with other parameters, without an error. [edits]
 - A readout that restarts with another version of its plug-in leaves no record of that version. [exports]
 - Seen: `inf` in `[selection.parameters]` reaches the plug-in as the string `"Infinity"`. [exports]
