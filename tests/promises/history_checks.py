@@ -24,8 +24,7 @@ NODE_ALARMS = (
     "manager_unreachable",
     "aggregator_unreachable",
 )
-TRANSFER_COMMANDS = ("prepare", "prune", "prune_blocks", "retire_run", "add_destination",
-                     "record_transfer")
+TRANSFER_COMMANDS = ("prune", "prune_blocks", "retire_run", "add_destination", "record_transfer")
 CONTROL_ROLES = ("trigger", "manager", "etcd")
 PROCESS_ACTIONS = ("kill", "restart", "pause", "partition", "erase_disk")
 
