@@ -94,3 +94,29 @@ One run each, with 300 kHz for 5 s, one source of 64 B, and the trigger at 5% of
 The restoration raised the token to its host's Unix time, or else by 1. With a slow clock, three lost restarts of the trigger left it below the hardware's. The restoration is now dated at least
 1 ms after the ledger's token, which covers a million restarts. A large step, such as a year, would also cover a lost run, but a run's identifier must stay a Unix time, and the
 hardware would refuse any other cluster for that year. So the backup of a cluster that has since taken another run still needs a clock that has passed that run's start.
+
+## The recorded fraction without vetoes
+
+A lead said that hardware which misses a resume gives a recorded fraction of 100%. It is confirmed: at 35c09291, a run with 82% dead time reported 1.0. Paused hardware
+counts no vetoes, and the fraction came from the vetoes alone. A late start, a power loss and an unreported outage had the same effect.
+
+| Option | Verdict |
+|---|---|
+| The smaller of the fractions by vetoes and by time | Wrong whenever the dead time falls where the rate is low, and inexact in every run with dead time |
+| Add estimated vetoes | The count would no longer equal the hardware's |
+| `null` | One late resume would remove the figure from a run of 10 hours |
+| A reason of its own for that time | It needs no new field, but the time would lose its true cause |
+| Record that time, and count it with its share of the run's time | Chosen. The reports give it as `uncounted_time_s`, and without any the fraction is exact as before |
+
+The uncounted time is the dead time from a start, a pause or the loss of the counters up to the next trigger or veto, if that exceeds 250 ms. A run of an earlier release has only its start delay.
+
+## Not fixed: a large step of the hardware's clock
+
+After a step back by over 0.2 s, or forward by over 2 hours, the trigger is held until a new run starts. No event is lost, and a critical alarm says what to do.
+
+| Option | Why not |
+|---|---|
+| Subtract the step | The front ends share the clock, so their stamps would differ from the records. Readouts, filters and the audit would all need the history of offsets. After a step back, a stamp also no longer identifies one trigger of the run |
+| Go on without records | Every later event would lack its time and type |
+| Repeat START with the run's counters | Plug-ins load only the time, and would number the events from 0 again |
+| Stop and start a run automatically | It needs a committed intent, so that a failover does not leave the run stopped without an alarm, and an operator's stop is not overridden. This is the likely fix, and was not built |

@@ -15,7 +15,7 @@ constexpr uint16_t kCorrectionsVersion = 4;
 constexpr uint16_t kChecksumVersion = 5;
 
 uint16_t choose_version(const TriggerChunk& chunk) {
-  if (chunk.record_id != 0) return kChecksumVersion;
+  if (chunk.record_id != 0 || chunk.corrections.uncounted_time != 0ns) return kChecksumVersion;
   if (chunk.corrections != CounterCorrections{} || chunk.uncertainty.vetoed_count > 0)
     return kCorrectionsVersion;
   if (chunk.uncertainty != Uncertainty{}) return kUncertaintyVersion;
@@ -39,6 +39,7 @@ uint64_t append_trigger_chunk(Bytes& output, const TriggerChunk& chunk, uint64_t
   if (version >= kChecksumVersion) {
     Encoder(body).write(chunk.record_id);
     Encoder(body).write(chunk.previous_checksum);
+    Encoder(body).write(chunk.corrections.uncounted_time);
   }
   const size_t offset = output.size();
   append_record(output, {kTriggerRecordFormat.magic, version}, body);
@@ -61,7 +62,8 @@ std::optional<TriggerChunk> read_trigger_chunk(ByteView& input, uint64_t file_ch
       (version >= kCorrectionsVersion &&
        !(decoder.read(chunk.corrections) && decoder.read(chunk.uncertainty.vetoed_count))) ||
       (version >= kChecksumVersion &&
-       !(decoder.read(chunk.record_id) && decoder.read(chunk.previous_checksum))) ||
+       !(decoder.read(chunk.record_id) && decoder.read(chunk.previous_checksum) &&
+         decoder.read(chunk.corrections.uncounted_time))) ||
       !decoder.get_remaining().empty() ||
       (!chunk.types.empty() && chunk.types.size() != chunk.time_offsets.size())) {
     return std::nullopt;

@@ -114,6 +114,8 @@ struct CounterCorrections {
   std::vector<TypeDeadTime> type_dead_times;  ///< Of the run. It omits a type without any.
   TALVIK_FIELDS(luminosity_block, time_ns, vetoed_count, dead_time_ns, skipped_time,
                 paused_vetoed_count, start_delay, start_paused_time, dispute, type_dead_times)
+  /// The run's dead time in which the hardware counted no vetoes. It is stored apart.
+  Duration uncounted_time{};
   bool operator==(const CounterCorrections&) const = default;
 };
 

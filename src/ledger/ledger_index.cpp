@@ -376,6 +376,7 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
   }
   if (!progress.ends_luminosity_block) return;
   details.start_delay = progress.corrections.start_delay;
+  details.uncounted_time = progress.corrections.uncounted_time;
   details.start_paused_time = progress.corrections.start_paused_time;
   const uint64_t total = std::max(progress.corrections.paused_vetoed_count, paused_vetoed_count_);
   const LuminosityBlockVetoes vetoes{

@@ -89,8 +89,9 @@ struct TriggerDetails {
   std::vector<InitialOutages> replaced_outages;
   /// Since version 4. The last TriggerProgress::checksum of each block, also of the open ones.
   std::vector<uint64_t> checksums;
+  Duration uncounted_time{};  ///< Since version 4. See CounterCorrections.
   TALVIK_FIELDS(start_delay, block_vetoes, start_paused_time, type_dead_times, replaced_outages,
-                checksums)
+                checksums, uncounted_time)
 
   LuminosityBlockVetoes get_block_vetoes(uint32_t luminosity_block) const;
 };

@@ -14,10 +14,17 @@ struct Version2Fields {
   TALVIK_FIELDS(block_qualities, masked_rejected_count)
 };
 
+/// The last fields of TriggerDetails.
+struct Version4Fields {
+  std::vector<uint64_t> checksums;
+  Duration uncounted_time{};
+  TALVIK_FIELDS(checksums, uncounted_time)
+};
+
 constexpr RecordFormat kRunSummaryFormat{0x52564c54, 2};  // "TLVR"
 // It adds the TriggerDetails. A summary that has none, and needs none, has version 2.
 constexpr RecordFormat kDetailedSummaryFormat{kRunSummaryFormat.magic, 3};
-// It adds TriggerDetails::checksums, unless that is empty.
+// It adds Version4Fields, unless they have their defaults.
 constexpr RecordFormat kChecksumSummaryFormat{kRunSummaryFormat.magic, 4};
 
 std::optional<RunIndex> read_summary_record(ByteView& input) {
@@ -28,8 +35,7 @@ std::optional<RunIndex> read_summary_record(ByteView& input) {
     const bool lacks_details = format.version < kDetailedSummaryFormat.version;
     if (format.version < kRunSummaryFormat.version) Encoder(extended).write(Version2Fields{});
     if (lacks_details) Encoder(extended).write(TriggerDetails{});
-    if (format.version == kDetailedSummaryFormat.version)
-      Encoder(extended).write(TriggerDetails{}.checksums);
+    if (format.version == kDetailedSummaryFormat.version) Encoder(extended).write(Version4Fields{});
     std::optional<RunIndex> run = decode<RunIndex>(extended);
     if (run) run->erase_removed_source_outages();  // Earlier releases wrote them.
     if (run && lacks_details) run->lacks_replaced_outages = run->needs_replaced_outages();
@@ -56,9 +62,9 @@ Bytes encode_run_summary(RunIndex run) {
   if (!has_details) {
     format = kRunSummaryFormat;
     body.resize(body.size() - encode(TriggerDetails{}).size());
-  } else if (run.trigger_details.checksums.empty()) {
+  } else if (run.trigger_details.checksums.empty() && run.trigger_details.uncounted_time == 0ns) {
     format = kDetailedSummaryFormat;
-    body.resize(body.size() - encode(run.trigger_details.checksums).size());
+    body.resize(body.size() - encode(Version4Fields{}).size());
   }
   append_record(contents, format, body);
   return contents;

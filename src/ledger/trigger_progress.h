@@ -26,27 +26,32 @@ struct TriggerProgress {
   static constexpr uint8_t kEndsRun = 1;
   /// `corrections` and `uncertainty.vetoed_count` follow, and are not both the default.
   static constexpr uint8_t kHasCorrections = 2;
-  static constexpr uint8_t kHasChecksum = 4;  ///< `checksum` follows, and is not 0.
+  static constexpr uint8_t kHasChecksum = 4;       ///< `checksum` follows, and is not 0.
+  static constexpr uint8_t kHasUncountedTime = 8;  ///< Likewise, `corrections.uncounted_time`.
   bool has_corrections() const {
     return corrections != CounterCorrections{} || uncertainty.vetoed_count > 0;
   }
   void visit_fields(auto&& write) const {
     const uint8_t flags = (ends_run ? kEndsRun : 0) | (has_corrections() ? kHasCorrections : 0) |
-                          (checksum != 0 ? kHasChecksum : 0);
+                          (checksum != 0 ? kHasChecksum : 0) |
+                          (corrections.uncounted_time != 0ns ? kHasUncountedTime : 0);
     write(run, interval, uncertainty, ends_in_pause, ends_luminosity_block, flags);
     if (has_corrections()) write(corrections, uncertainty.vetoed_count);
     if (checksum != 0) write(checksum);
+    if (corrections.uncounted_time != 0ns) write(corrections.uncounted_time);
   }
   bool visit_fields(auto&& read) {
     uint8_t flags = 0;
     if (!read(run, interval, uncertainty, ends_in_pause, ends_luminosity_block, flags) ||
-        flags > (kEndsRun | kHasCorrections | kHasChecksum)) {
+        flags > (kEndsRun | kHasCorrections | kHasChecksum | kHasUncountedTime)) {
       return false;
     }
     ends_run = (flags & kEndsRun) != 0;
-    return ((flags & kHasCorrections) == 0 ||
-            (read(corrections, uncertainty.vetoed_count) && has_corrections())) &&
-           ((flags & kHasChecksum) == 0 || (read(checksum) && checksum != 0));
+    Duration& uncounted_time = corrections.uncounted_time;
+    return ((flags & kHasCorrections) == 0 || read(corrections, uncertainty.vetoed_count)) &&
+           ((flags & kHasChecksum) == 0 || (read(checksum) && checksum != 0)) &&
+           ((flags & kHasUncountedTime) == 0 || (read(uncounted_time) && uncounted_time != 0ns)) &&
+           has_corrections() == ((flags & kHasCorrections) != 0);
   }
 
   RecordPosition get_end() const { return get_end_position(interval, ends_luminosity_block); }

@@ -4,6 +4,8 @@ import json
 import signal
 import struct
 
+import pytest
+
 from harness import BINARY, wait_until
 from test_log_restoration import (STAGED_RUN, restart_trigger_twice, restore_log,
                                   revert_archives_and_remove_log, save_archives)
@@ -90,3 +92,22 @@ def test_stop_hardware_after_restoration_with_a_slow_clock(cluster, detector, mo
     status = cluster.wait_for_status(
         lambda status: status["settled"] or "obeys another process" in str(status["alarms"]))
     assert status["state"] == "stopped" and status["triggered"] == detector.count_rows("trigger")
+
+
+def test_count_missed_resume_of_hardware_in_recorded_fraction(cluster, detector):
+    cluster.up(detector.start())
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.control("pause")
+    cluster.wait_for_status(lambda status: status["paused_time_s"] > 0.5)
+    with cluster.pause_nodes("trigger:0"):
+        cluster.control("resume")
+        cluster.wait_for_status(lambda status: status["unreported_time_s"] > 2)
+    cluster.wait_for_events()
+    cluster.control("stop")
+    status = cluster.wait_for_status(lambda status: status["settled"])
+    report = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    for document in (status, report, report["runs"][0]):
+        assert document["recorded_fraction"] == pytest.approx(
+            1 - document["dead_time_fraction"], abs=0.05)
+        assert document["uncounted_time_s"] > 1.5

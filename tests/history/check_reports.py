@@ -30,6 +30,10 @@ def check_recorded_fraction(history, run, report):
     reported = {"recorded": report["recorded_fraction"],
                 **{name: causes.pop(name, 0) for name in ("incomplete", "masked")},
                 "vetoed": sum(causes.values())}
+    if report["uncounted_time_s"]:
+        uncounted_share = report["uncounted_time_s"] / report["duration_s"]
+        reported["vetoed"] -= uncounted_share
+        reported = {name: share / (1 - uncounted_share) for name, share in reported.items()}
     if any(abs(reported[name] * counts.total() - counts[name]) > 0.01 for name in reported):
         history.report("reports", f"run={run.number} has fractions={reported} for counts={counts}")
 

@@ -100,7 +100,8 @@ TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
 TRIGGER_CHUNKS = {1: TRIGGER_CHUNK, 2: TRIGGER_CHUNK_2, 3: {**TRIGGER_CHUNK_2, **UNCERTAINTY},
                   4: {**TRIGGER_CHUNK_2, **UNCERTAINTY, "corrections": CORRECTIONS}}
-TRIGGER_CHUNKS[5] = {**TRIGGER_CHUNKS[4], "record_id": "Q", "previous_checksum": "Q"}
+TRIGGER_CHUNKS[5] = {**TRIGGER_CHUNKS[4], "record_id": "Q", "previous_checksum": "Q",
+                     "uncounted_time": "q"}
 LATEST_VERSIONS = {b"TLVT": 5, b"TLVX": 3}
 SOURCE_COUNTS = [{"source": "H", "event_count": "Q"}]
 STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU,
@@ -148,10 +149,11 @@ class Decoder:
         if schema is TRIGGER_PROGRESS:
             progress = self.read_value(dict(schema))
             flags = progress.pop("flags")
-            require(flags < 8, f"flags={flags}")
+            require(flags < 16, f"flags={flags}")
             return {**progress, "ends_run": bool(flags & 1),
                     "corrections": self.read_value(CORRECTIONS) if flags & 2 else None,
-                    "checksum": self.read_value("Q") if flags & 4 else None}
+                    "checksum": self.read_value("Q") if flags & 4 else None,
+                    "uncounted_time": self.read_value("q") if flags & 8 else 0}
         if isinstance(schema, dict):
             return {name: self.read_value(field) for name, field in schema.items()}
         if isinstance(schema, list):

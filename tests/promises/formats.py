@@ -267,6 +267,7 @@ def decode_ledger_records(decoder):
         record.type_dead_times = decoder.read_list("Hq") if flags & 2 else []
         (record.uncertain_vetoed,) = decoder.read_values("Q") if flags & 2 else (0,)
         (record.checksum,) = decoder.read_values("Q") if flags & 4 else (None,)
+        (record.uncounted_time,) = decoder.read_values("q") if flags & 8 else (0,)
     elif kind == "destination":
         record.paths = decoder.read_items(decoder.read_string)
         record.first_run, record.end_run = decoder.read_values("QQ")

@@ -1077,6 +1077,8 @@ def check_reports(checker):
             offered := len(outcomes) + sum(block.vetoed for block in checker.blocks[run])
         ) and report["recorded_fraction"] is not None:
             expected = sum(not outcome.missing for outcome in outcomes.values()) / offered
+            if report["uncounted_time_s"]:
+                expected *= 1 - report["uncounted_time_s"] / report["duration_s"]
             total = report["recorded_fraction"] + sum(report["unrecorded_by_cause"].values())
             checker.counts["recorded_fractions"] += 1
             if (

@@ -106,6 +106,7 @@ class DeadTimeRace : public HardwareFixture {
     EXPECT_EQ(status.paused_time, totals.paused_time);
     EXPECT_EQ(sum_dead_times(status.dead_times), dead_time);
     EXPECT_EQ(status.vetoed, totals.vetoed_count);
+    EXPECT_NEAR(to_seconds(status.uncounted_time), to_seconds(uncounted_time), kToleranceSeconds);
     finish_test();
   }
 
@@ -439,6 +440,7 @@ TEST_P(HardwareDeadTimeRace, KeepUnreadDeadTimeBeforeStopAcrossPowerLoss) {
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
   simulator.run_for(100ms);
   EXPECT_GT(get_dead_time(BusyCause::kUnmeasured), 2s);
+  EXPECT_GT(get_status().uncounted_time, 2s);
   EXPECT_NEAR(to_seconds(get_status().run_time), to_seconds(stop_time), 0.1);
 }
 
@@ -461,6 +463,15 @@ TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {
   const Duration unmeasured_time = get_dead_time(BusyCause::kUnmeasured);
   EXPECT_NEAR(to_seconds(paused_time), GetParam() == 1 ? 2 : 0, kToleranceSeconds);
   EXPECT_NEAR(to_seconds(unmeasured_time), GetParam() == 1 ? 0 : 2, kToleranceSeconds);
+}
+
+TEST_P(HardwareDeadTimeRace, MarkStepOfHardwareClockAsUnmeasured) {
+  start_hardware();
+  get_hardware().step_clock(2s);
+  simulator.run_for(1s);
+  stop_run();
+  EXPECT_NEAR(to_seconds(get_dead_time(BusyCause::kUnmeasured)), 2, 0.05);
+  EXPECT_EQ(get_status().uncounted_time, 0ns);
 }
 
 TEST_P(HardwareDeadTimeRace, KeepOrMarkPauseAmongLostRecords) {

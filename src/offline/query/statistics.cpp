@@ -54,10 +54,21 @@ std::optional<uint64_t> get_masked_rejected_count(const RunIndex& run) {
   return is_unknown ? std::nullopt : std::optional(run.masked_rejected_count);
 }
 
+/// Returns the totals of `run` that no luminosity block has.
+Totals create_run_totals(const RunIndex& run) {
+  const TriggerDetails& details = run.trigger_details;
+  Totals totals{.counts = run.counts,
+                .uncounted_time = details.start_delay + details.uncounted_time};
+  totals.add_interval(create_start_interval(details.start_delay, details.start_paused_time));
+  return totals;
+}
+
 void add_recorded_fraction(const Totals& totals, std::optional<uint64_t> masked_rejected_count,
                            json& result) {
   const RecordedFraction fraction = compute_recorded_fraction(
-      totals.counts, masked_rejected_count.value_or(0), totals.vetoed, totals.dead_times);
+      totals.counts, masked_rejected_count.value_or(0), totals.vetoed, totals.dead_times,
+      compute_time_share(totals.uncounted_time, totals.active_time));
+  result["uncounted_time_s"] = to_seconds(totals.uncounted_time);
   result["recorded_fraction"] = masked_rejected_count ? json(fraction.recorded) : json();
   result["unrecorded_by_cause"] = masked_rejected_count ? json(fraction.unrecorded) : json();
 }
@@ -79,6 +90,7 @@ void Totals::add_totals(const Totals& other) {
   counts.incomplete += other.counts.incomplete;
   counts.reassigned += other.counts.reassigned;
   active_time += other.active_time;
+  uncounted_time += other.uncounted_time;
   for (const DeadTime& time : other.dead_times)
     add_dead_time(dead_times, time.cause, time.duration);
 }
@@ -117,9 +129,7 @@ json format_luminosity_block(const LuminositySummary& block,
 }
 
 json format_run_index(const RunIndex& run, const LuminosityBlockSelection& selection) {
-  Totals totals{.counts = run.counts};
-  totals.add_interval(create_start_interval(run.trigger_details.start_delay,
-                                            run.trigger_details.start_paused_time));
+  Totals totals = create_run_totals(run);
   uint64_t paused_vetoed_count = 0;
   json blocks = json::array();
   for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
@@ -221,9 +231,7 @@ json Statistics::format_json() const {
 RunStatistics::RunStatistics(const RunIndex& run)
     : run_(run), latency_limit_(read_recorded_latency_limit(run.start.configuration)) {
   statistics_.latency_limits = {latency_limit_};
-  statistics_.totals.counts = run.counts;
-  statistics_.totals.add_interval(create_start_interval(run.trigger_details.start_delay,
-                                                        run.trigger_details.start_paused_time));
+  statistics_.totals = create_run_totals(run);
   statistics_.masked_rejected_count = get_masked_rejected_count(run);
   statistics_.unconfirmed_count = count_unconfirmed_events(run);
 }

@@ -16,6 +16,7 @@ struct Totals {
   OutcomeCounts counts;
   Duration active_time{};  ///< Without pauses.
   std::vector<DeadTime> dead_times;
+  Duration uncounted_time{};  ///< The dead time without a count of its vetoes; 0 for one block.
 
   void add_interval(const TriggerInterval& interval);
   void add_totals(const Totals& other);

@@ -177,6 +177,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("paused_time_s", status.paused_time);
   visit("dead_times", status.dead_times);
   visit("unreported_time_s", status.unreported_time);
+  visit("uncounted_time_s", status.uncounted_time);
   visit("provisional_time_s", status.provisional_time);
   visit("provisional_dead_time_s", status.provisional_dead_time);
   visit("provisional_vetoed", status.provisional_vetoed);

@@ -48,7 +48,9 @@ std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses, 
       const Duration dead_time = sum_dead_times(std::exchange(interval.dead_times, {}));
       add_dead_time(interval.dead_times, BusyCause::kUnmeasured, dead_time);
     }
+    if (!is_software_) add_uncounted_time(chunk);
     chunk.corrections.paused_vetoed_count = paused_vetoed_count_;
+    chunk.corrections.uncounted_time = uncounted_time_;
     if (chunk.ends_luminosity_block) uncertain_veto_end_ = 0;
     chunks.push_back(std::move(chunk));
   }
@@ -117,6 +119,19 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause ca
     interval.paused_time += change;
     add_dead_time(interval.dead_times, cause, -change);  // The resume came late.
   }
+}
+
+// Hardware counts no vetoes until it gets its start or resume, and loses them with its power.
+void PauseClassifier::add_uncounted_time(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  const bool has_lost_counters = chunk.corrections.dispute && has_unmeasured_time(interval);
+  if (interval.paused_time > 0ns || (!enabling_time_ && has_lost_counters)) enabling_time_ = 0ns;
+  if (interval.vetoed_count > 0 || interval.first_event < interval.end_event)
+    enabling_time_.reset();
+  if (!enabling_time_) return;
+  const Duration added_time = *enabling_time_ > kCommandTimeout ? *enabling_time_ : 0ns;
+  *enabling_time_ += sum_dead_times(interval.dead_times);
+  if (*enabling_time_ > kCommandTimeout) uncounted_time_ += *enabling_time_ - added_time;
 }
 
 void PauseClassifier::exclude_vetoes(MeasuredChunk& measured, double share) {

@@ -34,7 +34,9 @@ class PauseClassifier {
   /// `corrections` are those at the end of the record. A software trigger is paused only in times
   /// that a manager has confirmed, so with `is_software` no paused time becomes dead.
   PauseClassifier(const CounterCorrections& corrections, bool is_software)
-      : is_software_(is_software), paused_vetoed_count_(corrections.paused_vetoed_count) {}
+      : is_software_(is_software),
+        paused_vetoed_count_(corrections.paused_vetoed_count),
+        uncounted_time_(corrections.uncounted_time) {}
 
   void add_chunk(MeasuredChunk measured);
   /// Makes the dead time of the chunks that start before `time` unmeasured.
@@ -47,6 +49,7 @@ class PauseClassifier {
   bool has_missed_command(Duration command_time) const;
   void update_ambiguous_time(const RunPauses& pauses);
   void classify_first_chunk(const RunPauses& pauses, BusyCause cause);
+  void add_uncounted_time(const TriggerChunk& chunk);
   void exclude_vetoes(MeasuredChunk& measured, double share);
 
   bool is_software_ = false;
@@ -56,6 +59,9 @@ class PauseClassifier {
   Duration unmeasured_end_{};
   Duration ambiguous_time_{};  // So much dead time before `unmeasured_end_` must not become paused.
   uint64_t paused_vetoed_count_ = 0;
+  Duration uncounted_time_{};
+  // The dead time since the start or a pause, until a trigger or veto shows that the device counts.
+  std::optional<Duration> enabling_time_ = 0ns;
   uint64_t uncertain_veto_end_ = 0;  // The open block's uncertainty has the device's lower vetoes.
   bool was_late_ = false;            // The last chunk was paused time that the device had missed.
 };

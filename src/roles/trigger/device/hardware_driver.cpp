@@ -230,7 +230,10 @@ class HardwareDriver final : public DeviceDriver {
         evidence_.take_contradiction() || previous.dispute || corrections_.dispute;
     const Uncertainty dispute{.flags = is_disputed ? Uncertainty::kCountDisputed : uint8_t{0}};
     builder_.add_uncertainty(dispute);
-    add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
+    const bool is_measured =
+        reading.unmeasured_time == 0ns && corrections_.skipped_time == previous.skipped_time;
+    const BusyCause cause = is_measured ? reading.busy_cause : BusyCause::kUnmeasured;
+    add_reading(counters, is_paused ? std::nullopt : std::optional(cause), now,
                 {find_pauses(conditions, now).pauses, was_paused_, measure_paused_time(reading)});
     builder_.add_uncertainty(dispute);
     paused_time_ = reading.paused_time;
