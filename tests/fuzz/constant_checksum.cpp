@@ -11,6 +11,9 @@ uint32_t compute_crc32c(ByteView data, uint32_t /*previous*/) {
   return 0;
 }
 
-uint64_t compute_crc64(ByteView data, uint64_t /*previous*/) { return compute_crc32c(data); }
+// The checksum of a trigger file must not be 0, and must differ after each chunk.
+uint64_t compute_crc64(ByteView data, uint64_t previous) {
+  return previous + 1 + compute_crc32c(data);
+}
 
 }  // namespace talvik

@@ -220,11 +220,15 @@ void add_files(const SimulatedRun& run, Corpus& corpus) {
     Encoder(corpus.emplace("dataset", Bytes{index++})->second).write_bytes(file.contents);
     const auto target = targets.find(std::filesystem::path(file.path).extension());
     if (target != targets.end()) corpus.emplace(target->second, file.contents);
-    if (file.path.ends_with("/lineage")) corpus.emplace("lineage", file.contents);
     has_rare_records |=
         contains_records<TriggerReservation, TriggerRestart, TriggerProgress, DestinationRecord,
                          DeletionReceipt, TransferProgress, ConditionsRecord>(file.contents);
   }
+  // Only earlier releases wrote a lineage: two "TLVG" records.
+  Bytes body = encode(std::vector<uint64_t>{1, 2});
+  Encoder(body).write(uint32_t{3});
+  Bytes& lineage = corpus.emplace("lineage", Bytes{})->second;
+  for (int copy = 0; copy < 2; ++copy) append_record(lineage, {0x47564c54, 1}, body);
   check_coverage(has_rare_records, "ledger file with all records of the trigger and of a transfer");
 }
 
