@@ -27,7 +27,7 @@ The figures are arithmetic, at 4 bytes for a time and 2 for a type. I built only
 | The ledger of 10 hours at 100 kHz, on every storage node | 14 to 22 GB more. It has about 2 bytes for each event today, so every ledger scan reads at least 3 times as much | Unchanged. The copies have the same 14 to 22 GB, but only readers of times open them |
 | An outage of the log of 20 s | Hardware goes on firing, and its records are only in the trigger's memory. The interface asks hardware to keep 250 ms | They are synced within a tick |
 | The audit's recount | The ledger is compared with itself | Two records, as before |
-| Code | About 1,200 lines fewer, but the readers of trigger files stay for four releases | A net change of 126 lines, with a simpler copier |
+| Code | About 1,200 lines fewer, but the readers of trigger files stay for four releases | 126 lines more, because the rules for earlier releases stay |
 
 The outage decided it: without the disk, a kill of the trigger during an outage of the log loses times that survive today.
 Packing the times as differences would save about half of the bytes, and change none of that.
