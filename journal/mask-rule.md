@@ -77,20 +77,23 @@ fires the same triggers. If it fires for a time T, the second outage makes T of 
 So no design gives both less, and only T is a choice. A second writer would have the same problem whenever both are cut off. An expiring credit is such a T, but needs a timer that the
 hardware's interface does not require.
 
-T was whatever the readouts' credit gave: 0.67 s by default, but minutes with large buffers. The device now gets at most `trigger.silence_timeout` of triggers at `trigger.rate`, which
-is the operator's answer to the same question for a silent readout. The floor of 256 events leaves room for bursts and a busy margin at low rates.
+T is whatever the readouts' credit gives: 0.67 s by default, and minutes with large buffers. Both choices were built. Commit c0c7b28e capped the device's credit at
+`trigger.silence_timeout` of triggers at `trigger.rate`, with a floor of 256 events.
 
-| At 2 kHz, with credit for 5 s | Before | After |
+| At 2 kHz, with credit for 5 s | The readouts' credit (chosen) | The cap of c0c7b28e |
 |---|---|---|
-| Triggers for a dead readout in an outage of 3 s | All of the outage | At most 1,200 |
-| Dead time of a stall of 0.5 s | 0 | 0 |
-| Dead time of a stall of 1 s | 0 | 0.43 s |
+| Incomplete events if a readout dies in an outage of 3 s | About 6,000 | At most 1,200; the other 4,800 are vetoed |
+| Dead time of a stall of 0.5 s of the trigger node alone | 0 | 0 |
+| The same for 1 s | 0 | 0.43 s |
+| Hardware that is faster than `trigger.rate` | Not throttled | Gets a shorter credit, and is throttled |
 
-The ledger lists the missing source for each of those events, they are stored whole, and their blocks are not good.
+**The cap was a bad trade, and is removed.** It saved no event even in the double fault: it turned incomplete events, which are stored with the other sources' fragments and
+list the missing one, into vetoed triggers, which are lost altogether. It charged every longer stall of the trigger node alone for that. The tests had shown this: `LoseNothingToBriefStall` had to be
+weakened from 1 s to 0.5 s, and five others needed a longer `trigger.silence_timeout`. All of them are restored. `FireOnlyGrantedCreditForFailedReadoutWhileTriggerNodeIsOut` tests the bound that remains.
 
-The history checker's `F10 hold_with_trigger_fault` showed this with the generator too (`starved`, seed 771192, on 35c09291: 683 triggers up to 1.48 s after the trigger node and a readout were paused together).
-After a hang, the generator makes up the triggers that hardware would have fired within its credit, with their past times. That is the product, so the generator has the same limit now.
-That seed and three more of `starved` then showed no `F10`.
+The promise checker's `F10 hold_with_trigger_fault` showed this limit with the generator too (`starved`, seed 771192, on 35c09291: 683 triggers up to 1.48 s after the trigger node and a readout were paused together).
+After a hang, the generator makes up the triggers that hardware would have fired within its credit, with their past times. `F10` now checks the manual's limit: in such an outage no more triggers
+than the credit, and none later than 0.7 s after its end.
 
 ### A test trigger on a busy level
 

@@ -76,25 +76,27 @@ def test_stop_hardware_before_the_credit_is_used(cluster, detector, request, fau
     cluster.signal_node("readout:1", signal.SIGSTOP if fault == "silence" else signal.SIGKILL)
     held = cluster.wait_for_status(lambda status: status["busy_cause"] == "readout:1")
     held = wait_for_vetoes(cluster, held, 100)
-    assert held["triggered"] - before["triggered"] < 10_000  # 20 s of triggers.
+    assert held["triggered"] - before["triggered"] < before["trigger"]["credit"] / 2
     assert wait_for_vetoes(cluster, held, 300)["triggered"] == held["triggered"]
     cluster.control("mask", "1")
     cluster.wait_for_status(lambda status: status["decided_below"] > held["triggered"] + 100)
     stop_run(cluster)
 
 
-def test_stop_hardware_for_failed_readout_while_trigger_node_hangs(cluster, detector):
-    rate_hz = 1000
-    cluster.up({**detector.start(rate_hz=rate_hz), **SETTINGS, "trigger.rate": rate_hz,
+def test_fire_only_granted_credit_for_failed_readout_while_trigger_node_hangs(cluster, detector):
+    cluster.up({**detector.start(), **SETTINGS, "readout.buffer_size": "500kB",
                 "restart.policy": "never"})
     cluster.control("start")
     cluster.wait_for_events()
     with cluster.pause_nodes("trigger:0"):
         cluster.signal_node("readout:0", signal.SIGKILL)
-        trigger_count = detector.count_rows("trigger")
+        first_count = detector.count_rows("trigger")
         detector.wait_for_rows("veto", 500)
-        # `trigger.silence_timeout` is 0.6 s.
-        assert detector.count_rows("trigger") - trigger_count < 0.7 * rate_hz
+        end_count = detector.count_rows("trigger")
+    assert end_count - first_count <= 1000  # The buffer holds no more fragments of `max_size`.
+    assert wait_for_hold(cluster, 0)["incomplete"] >= end_count - first_count - 1
+    assert detector.count_rows("trigger") == end_count
+    stop_run(cluster)
 
 
 def test_hold_trigger_until_required_readout_returns(cluster):

@@ -74,6 +74,7 @@ class Client:
             status.update(unconfirmed=is_unconfirmed, diagnosis=document["diagnosis"]["message"])
             status["alarms"] = [(alarm["code"], alarm["node"]) for alarm in document["alarms"]]
             status["trigger_age_s"] = document["trigger"]["age_s"]
+            status["trigger_credit"] = document["trigger"]["credit"]
             self.statuses.append(status)
             if not self.latest_status or status["epoch"] >= self.latest_status["epoch"]:
                 self.latest_status, self.leader = status, manager

@@ -723,8 +723,20 @@ def check_masks(checker):
                     )
 
 
+def find_hold_time(checker, failure_ns):
+    """Returns the time by which the trigger node, once it runs for 0.7 s, has stopped the triggers
+    for a readout that has failed at `failure_ns`."""
+    hold_ns = failure_ns + 700 * MILLISECOND
+    faults = find_faults(checker, failure_ns - SECOND, math.inf, ["trigger"])
+    for fault in sorted(faults, key=lambda fault: fault["start_ns"]):
+        if fault["action"] != "partition" and fault["start_ns"] < hold_ns:
+            hold_ns = max(hold_ns, fault["end_ns"] + 700 * MILLISECOND)
+    return hold_ns
+
+
 def check_holds(checker):
-    """No trigger fires more than 0.7 s after the failure of an unmasked readout."""
+    """No trigger fires more than 0.7 s after the failure of an unmasked readout. While the trigger
+    node is out too, no more fire than the credit that was granted."""
     if "fault" in checker.record.settings:
         return
     fired = sorted((checker.get_firing_time(key), key) for key in checker.triggers)
@@ -746,7 +758,10 @@ def check_holds(checker):
             ]
         ]
         checker.counts["readout_holds"] += end_ns - fault["start_ns"] > 800 * MILLISECOND
-        if keys := [key for key in keys if not checker.is_masked(key, source)]:
+        keys = [key for key in keys if not checker.is_masked(key, source)]
+        credit = max((s["trigger_credit"] or 0 for s in checker.record.statuses), default=0)
+        hold_ns = find_hold_time(checker, fault["start_ns"]) + get_lookahead(checker)
+        if keys and (len(keys) > credit or checker.get_firing_time(keys[-1]) > hold_ns):
             faults = find_faults(checker, fault["start_ns"] - SECOND, end_ns, ["trigger"])
             name = "F10 hold" + "_with_trigger_fault" * bool(faults)
             delay_s = (checker.get_firing_time(keys[-1]) - fault["start_ns"]) / SECOND

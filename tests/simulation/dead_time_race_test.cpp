@@ -20,10 +20,9 @@ class DeadTimeRace : public HardwareFixture {
   static bool has_hardware() { return GetParam() % 2 == 1; }
 
   /// The credit lasts for about 1 s.
-  void prepare_cluster(std::vector<std::string> settings = {}) {
-    settings.insert(settings.end(), {"trigger.rate=2kHz", "readout.buffer_size=200kB",
-                                     "manager.source_timeout=60s"});
-    start_cluster(settings, {}, has_hardware() ? std::optional(HardwareSettings{}) : std::nullopt);
+  void prepare_cluster() {
+    start_cluster({"trigger.rate=2kHz", "readout.buffer_size=200kB", "manager.source_timeout=60s"},
+                  {}, has_hardware() ? std::optional(HardwareSettings{}) : std::nullopt);
     stop_run();
   }
 
@@ -409,7 +408,7 @@ TEST_P(HardwareDeadTimeRace, CountMissedPauseInOverloadAsPaused) {
 }
 
 TEST_P(HardwareDeadTimeRace, KeepPauseOfOutageThatEndsWithTriggers) {
-  prepare_cluster({"trigger.silence_timeout=5s"});  // The credit must grow without a reading.
+  prepare_cluster();
   send_command(Command::kStart);
   simulator.run_for(1s);
   get_faults().on_counters = [](talvik_trigger_counters&, int& result) { result = TALVIK_PENDING; };
@@ -475,8 +474,7 @@ TEST_P(HardwareDeadTimeRace, MarkStepOfHardwareClockAsUnmeasured) {
 }
 
 TEST_P(HardwareDeadTimeRace, KeepOrMarkPauseAmongLostRecords) {
-  start_hardware({"readout.buffer_size=2MB", "trigger.silence_timeout=5s"},
-                 {.record_capacity = 16});
+  start_hardware({"readout.buffer_size=2MB"}, {.record_capacity = 16});
   get_hardware().reports_paused_time = GetParam() == 1;
   get_hardware().drops_replies = true;
   simulator.run_for(500ms);

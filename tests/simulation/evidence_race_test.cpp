@@ -114,7 +114,7 @@ class EvidenceRace : public HardwareFixture {
 };
 
 TEST_P(EvidenceRace, DecideEveryFiredEventAfterPowerLoss) {
-  start_hardware({"cluster.readouts=3", "readout.buffer_size=400kB", "trigger.silence_timeout=2s"});
+  start_hardware({"cluster.readouts=3", "readout.buffer_size=400kB"});
   // With an odd seed, the process survives.
   if (GetParam() % 2 == 0) cluster->stop_node(kTriggerId, StopMode::kKill);
   get_hardware().loss_probability = 1;
@@ -146,7 +146,7 @@ TEST_P(EvidenceRace, DecideEventsThatWaitInFrontEndsAfterPowerLoss) {
 }
 
 TEST_P(EvidenceRace, EndAtMissedTriggerAfterPowerLoss) {
-  start_hardware({"cluster.readouts=2", "readout.buffer_size=400kB", "trigger.silence_timeout=2s"});
+  start_hardware({"cluster.readouts=2", "readout.buffer_size=400kB"});
   cluster->stop_node(kTriggerId, StopMode::kKill);
   const EventNumber missed_event = get_hardware_run().get_next_event() + 100 + 500 * GetParam();
   get_hardware().should_miss_trigger = [&](SourceId source, EventNumber event) {

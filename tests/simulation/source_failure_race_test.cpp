@@ -241,53 +241,43 @@ TEST_P(SourceFailureRace, ChargeHoldToReadoutAfterStallOfTrigger) {
 
 TEST_P(SourceFailureRace, LoseNothingToBriefStall) {
   start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
-  const NodeId node = GetParam() % 2 == 0 ? kReadout1 : kTriggerId;
+  // A stall of the trigger process does not make the readouts silent.
+  const auto [node, duration] =
+      GetParam() % 2 == 0 ? std::pair(kReadout1, 500ms) : std::pair(kTriggerId, 1000ms);
   cluster->get_process(node).pause();
-  simulator.run_for(500ms);
+  simulator.run_for(duration);
   cluster->get_process(node).resume();
   simulator.run_for(200ms);
   EXPECT_EQ(get_dead_time(), 0ns);
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
-// A stall of the trigger process does not make the readouts silent.
-TEST_P(SourceFailureRace, ChargeOnlyTheRestOfLongStallToTrigger) {
-  start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
-  cluster->get_process(kTriggerId).pause();
-  simulator.run_for(1s);
-  const Duration dead_time = get_dead_time();
-  cluster->get_process(kTriggerId).resume();
-  simulator.run_for(300ms);
-  EXPECT_LT(dead_time, 470ms);
-  EXPECT_LT(get_dead_time(), dead_time + 100ms);
-  EXPECT_GT(get_dead_time_share(kTriggerId), 0.99);
-  EXPECT_EQ(finish_test().incomplete_count, 0);
-}
-
-TEST_P(SourceFailureRace, LimitTriggersForFailedReadoutWhileTriggerNodeIsOut) {
-  start_hardware({kLargeBuffers});
+TEST_P(SourceFailureRace, FireOnlyGrantedCreditForFailedReadoutWhileTriggerNodeIsOut) {
+  start_hardware();
   const bool is_killed = GetParam() % 2 == 0;
   is_killed ? cluster->stop_node(kTriggerId, StopMode::kKill)
             : cluster->get_process(kTriggerId).pause();
   cluster->stop_node(kReadout1, StopMode::kKill);
-  require_hold(3s, 0.6 * kRateHz);
+  const EventNumber first_event = get_next_event();
+  simulator.run_for(10ms);  // A write may be under way.
+  const EventNumber credit_limit = get_hardware().get_credit_limit();
+  simulator.run_for(3s);
+  const EventNumber end_event = get_next_event();
+  EXPECT_GT(end_event, first_event + 0.7 * kRateHz);
+  EXPECT_LE(end_event, credit_limit);
   is_killed ? cluster->start_node(kTriggerId) : cluster->get_process(kTriggerId).resume();
   require_hold(1s);
   cluster->start_node(kReadout1);
-  wait_for_events(200);
-  EXPECT_LT(finish_test().incomplete_count, 0.7 * kRateHz);
-}
-
-TEST_P(SourceFailureRace, LimitTriggersThatGeneratorMakesUpAfterHang) {
-  start_cluster({kLargeBuffers, "trigger.rate=2kHz", "manager.source_timeout=5s"});
-  const EventNumber first_event = get_seen_end();
-  for (const NodeId node : {kTriggerId, kReadout1}) cluster->get_process(node).pause();
-  simulator.run_for(2s);
-  for (const NodeId node : {kTriggerId, kReadout1}) cluster->get_process(node).resume();
-  simulator.run_for(400ms);
-  EXPECT_LT(get_seen_end() - first_event, 1.3 * kRateHz);
-  EXPECT_GT(get_dead_time_share(kTriggerId), 0.9);
-  EXPECT_EQ(finish_test().incomplete_count, 0);
+  wait_for("the trigger goes on", [&] { return cluster->get_run().decided_below > end_event; });
+  EXPECT_GE(finish_test().incomplete_count, end_event - first_event);
+  uint64_t listed_count = 0;
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing) {
+      EXPECT_EQ(range.source, 1);
+      listed_count += range.count;
+    }
+  }
+  EXPECT_GE(listed_count, end_event - first_event);
 }
 
 TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {

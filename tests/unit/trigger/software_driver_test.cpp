@@ -71,7 +71,7 @@ TEST(SoftwareDriverTest, write_the_same_record_whichever_bit_of_a_reading_is_fli
 /// Returns the totals of a generator with unlimited credit that is polled after each of
 /// `intervals`.
 TriggerInterval poll_generator(const std::vector<Duration>& intervals) {
-  const Config config = parse_config("trigger.rate = '1kHz'\ntrigger.silence_timeout = '4s'");
+  const Config config = parse_config("trigger.rate = '1kHz'");
   const auto device = create_generator(config);
   const TriggerSettings settings = create_trigger_settings(config);
   TriggerInterval totals;

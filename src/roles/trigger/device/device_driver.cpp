@@ -3,12 +3,6 @@
 #include <utility>
 
 namespace talvik {
-namespace {
-
-// At a low rate, the device's credit must still cover a burst, and the margin of a busy level.
-constexpr uint64_t kMinCreditCap = 256;
-
-}  // namespace
 
 DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin,
                            Time now)
@@ -23,7 +17,7 @@ DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& devic
 
 void DeviceDriver::fill_status(TriggerStatus& status, Time now) const {
   status.reading_error = reading_errors_.get_error(now);
-  if (!is_finished_ && credit_) status.credit = get_device_credit();
+  if (!is_finished_) status.credit = credit_;
   status.start_delay = corrections_.start_delay;
   status.unmask_id = unmask_id_;
   status.unmask_event = unmask_event_;
@@ -62,7 +56,7 @@ int DeviceDriver::apply_transition(uint32_t kind, const Conditions& conditions,
       .run_id = state.run_id,
       .run = conditions.status.run,
       .resync_count = state.resync_count,
-      .credit_limit = may_fire ? device_limit_ : 0,
+      .credit_limit = may_fire ? conditions.credit_limit.value_or(0) : 0,
       .luminosity_block_ns = settings_.luminosity_block.count(),
       .counters = &counters};
   std::string error;
@@ -100,11 +94,6 @@ int DeviceDriver::read_counters(talvik_trigger_counters& counters, Time now) {
 void DeviceDriver::update_credit(const Conditions& conditions) {
   const std::optional<EventNumber> limit = conditions.credit_limit;
   highest_limit_ = std::max(highest_limit_, limit.value_or(0));
-  // If this process stops, nothing could hold the device for a readout that fails meanwhile.
-  const auto credit_cap =
-      static_cast<uint64_t>(settings_.rate * to_seconds(settings_.silence_timeout));
-  device_limit_ =
-      std::min(limit.value_or(0), get_latest_count() + std::max(credit_cap, kMinCreditCap));
   credit_.reset();
   if (limit) credit_ = *limit - std::min(*limit, get_next_event());
 }

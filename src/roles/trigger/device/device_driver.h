@@ -83,9 +83,6 @@ class DeviceDriver {
   /// Returns the device's result. Its new records then wait for `add_reading`.
   int read_counters(talvik_trigger_counters& counters, Time now);
   void update_credit(const Conditions& conditions);
-  uint64_t get_device_credit() const {
-    return device_limit_ - std::min(device_limit_, get_next_event());
-  }
   void add_reading(const talvik_trigger_counters& counters, std::optional<BusyCause> cause,
                    Time now, const PauseEvidence& pause_evidence = {});
   void finish_run();
@@ -107,7 +104,6 @@ class DeviceDriver {
   ReadingErrors reading_errors_;
   RecordQueue records_{reading_errors_, settings_.types};
   std::optional<EventNumber> final_count_;
-  EventNumber device_limit_ = 0;   // The part of the credit limit that the device gets.
   EventNumber highest_limit_ = 0;  // That this process has written.
   std::optional<uint64_t> credit_;
   uint64_t unmask_id_ = 0;  // See TriggerStatus.

@@ -165,7 +165,7 @@ class HardwareDriver final : public DeviceDriver {
         kind == TALVIK_TRANSITION_RESYNC) {
       applied_resync_count_ = state.resync_count;
     }
-    device_.set_credit_limit(device_limit_, now);
+    device_.set_credit_limit(conditions.credit_limit.value_or(0), now);
   }
 
   // True once the hardware has given TALVIK_NO_RUN for long enough to rule out a corrupt result.
@@ -299,8 +299,8 @@ class HardwareDriver final : public DeviceDriver {
     if (!busy_start_time_ || reading_time_ - *busy_start_time_ < kBusyTimeout) return {};
     return fmt::format(
         "the hardware stays busy although it has credit={} and all buffers are empty; if it needs "
-        "a larger margin, raise readout.buffer_size and trigger.silence_timeout",
-        get_device_credit());
+        "a larger margin, raise readout.buffer_size",
+        credit_.value_or(0));
   }
 
   // The hardware's clock starts when START arrives, so it omits the time that START was under way.

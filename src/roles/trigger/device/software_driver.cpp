@@ -169,7 +169,7 @@ class SoftwareDriver final : public DeviceDriver {
       cause = past->second;
     }
     if (!set_mode(mode, conditions, now)) return false;
-    device_.set_credit_limit(is_outage ? 0 : device_limit_, now);
+    device_.set_credit_limit(is_outage ? 0 : conditions.credit_limit.value_or(0), now);
     device_.schedule_triggers(std::min(run_time, end_time), end_time);
     highest_horizon_ = std::max(highest_horizon_, end_time);
     const std::optional<talvik_trigger_counters> counters = read_valid_counters(now);
