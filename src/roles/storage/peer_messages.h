@@ -28,7 +28,8 @@ struct FetchRequest {
   static constexpr MessageType kType = get_storage_message_type(2);
   BatchKey key;
   bool is_probe = false;  ///< Asks only whether the receiver has the batch.
-  TALVIK_FIELDS(key, is_probe)
+  bool verifies = false;  ///< The receiver of the probe must read the batch, not only an index.
+  TALVIK_FIELDS(key, is_probe, verifies)
 };
 
 /// The payload is the batch. It is empty if the sender has no synced and intact copy.

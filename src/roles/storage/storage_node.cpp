@@ -310,7 +310,7 @@ class StorageNode final : public Node {
         request.key, staging_.is_loaded() && !context_.get_pruning_ledger().is_pruned(request.key)};
     if (request.is_probe) {
       return reader_.probe_batch(
-          request.key, [this, peer, response](std::optional<bool> is_present) {
+          request.key, request.verifies, [this, peer, response](std::optional<bool> is_present) {
             context_.transport.send(
                 peer, FetchResponse{response.key, response.is_final && is_present.has_value(),
                                     is_present.value_or(false)});

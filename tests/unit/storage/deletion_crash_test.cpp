@@ -4,6 +4,7 @@
 
 #include "ledger/ledger_file.h"
 #include "ledger/run_summary_file.h"
+#include "support/segment_parser.h"
 #include "unit/storage/storage_cluster.h"
 
 namespace talvik {
@@ -150,6 +151,34 @@ TEST(SurplusCopyTest, keep_relocated_batch_until_both_holders_confirm_theirs) {
     for (const uint16_t node : {0, 1, 2})
       EXPECT_EQ(cluster.read_published(node).count(key), node == 0 ? 0 : 1);
   }
+}
+
+TEST(SurplusCopyTest, restore_damaged_copies_of_both_holders_from_the_relocated_one) {
+  StorageCluster cluster(3, {.memory = 64 << 10,
+                             .reserved_space = 1 << 20,
+                             .segment_idle_time = 300ms,
+                             .scrub_interval = 1h});
+  cluster.commit(RunStart{.run = 1});
+  wait_until_settled(cluster);
+  const BatchKey key{1, 0, 1};
+  for (const uint16_t node : {0, 1}) ASSERT_TRUE(cluster.write_batch(node, key));
+  cluster.commit_outcome(key, {0, 1});
+  wait_until_settled(cluster);
+  cluster.kill_node(0);
+  cluster.commit_relocation({.kept_node = 1, .old_node = 0, .new_node = 2, .batches = {key}});
+  wait_until_settled(cluster);
+  cluster.run_for(5s);
+  for (const uint16_t node : {1, 2}) {
+    const std::string path = cluster.list_files(node, ".tve").at(0);
+    MemoryFileSystem& disk = cluster.get_disk(node);
+    const auto index = std::get<SegmentIndex>(parse_segment(disk.get_files().at(path)->contents));
+    disk.corrupt_byte(path, index.entries.at(0).offset + 60);
+  }
+  cluster.start_node(0);
+  cluster.run_for(10s);
+  wait_until_settled(cluster);
+  for (const uint16_t node : {0, 1, 2})
+    EXPECT_EQ(cluster.read_published(node).count(key), node == 0 ? 0 : 1);
 }
 
 TEST(RetiredNodeTest, hand_over_batches_whose_holders_are_both_retired) {

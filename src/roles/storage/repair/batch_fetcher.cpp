@@ -47,7 +47,12 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   Fetch fetch = std::move(*request);
   requested_.erase(request);
   if (!fetch.placement.other_holder) {
-    fetch.confirmation_count += response.is_present ? 1 : 0;
+    // The holders read their copies only once both list them, because a refusal is retried.
+    const auto [first, second] = fetch.placement.holders;
+    if (response.is_present && ++fetch.confirmation_count == kCopyCount &&
+        !context_.domains.share_domain(first, second)) {
+      fetch.asked_peers.clear();
+    }
     return waiting_.push_front(std::move(fetch));
   }
   if (response.is_present) {
@@ -101,8 +106,7 @@ void BatchFetcher::record_failure(const Fetch& fetch) {
 
 void BatchFetcher::finish_surplus_probe(const Fetch& fetch) {
   --surplus_count_;
-  const auto [first, second] = fetch.placement.holders;
-  if (fetch.confirmation_count == kCopyCount && !context_.domains.share_domain(first, second)) {
+  if (fetch.confirmation_count == 2 * kCopyCount) {
     removable_keys_.insert(fetch.key);
   } else {
     ++failures_.kept_surplus_count;
@@ -126,7 +130,9 @@ Time BatchFetcher::advance(Time now) {
     fetch.is_probe |=
         is_fetching_stopped_ ||
         !writer_.has_room(largest_size_, context_.follower.get_status().repair_reserve_bytes);
-    context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key, fetch.is_probe});
+    context_.transport.send(
+        get_storage_id(*peer),
+        FetchRequest{fetch.key, fetch.is_probe, fetch.confirmation_count >= kCopyCount});
     fetch.asked_peers.push_back(*peer);
     fetch.deadline = now + get_transfer_timeout(0);
     requested_.push_back(std::move(fetch));

@@ -20,8 +20,7 @@ inline void erase_lost_events(LostEventTable& table, uint16_t other_holder) {
 }
 
 /// Restores missing batches, each from its other holder or else from any peer that has it.
-/// Asks the holders of a surplus copy, which was relocated away from here, whether they have
-/// theirs.
+/// Has the holders of a surplus copy, which was relocated away from here, verify theirs.
 class BatchFetcher {
  public:
   BatchFetcher(Context& context, const SegmentWriter& writer, StagingArea& staging)
@@ -74,7 +73,7 @@ class BatchFetcher {
     std::vector<uint16_t> asked_peers;  ///< The last one has the outstanding request.
     Time deadline;
     bool is_absent_on_other_holder = false;
-    size_t confirmation_count = 0;  ///< Of a surplus copy.
+    size_t confirmation_count = 0;  ///< Of a surplus copy; two for each holder.
   };
   void record_failure(const Fetch& fetch);
   void finish_surplus_probe(const Fetch& fetch);

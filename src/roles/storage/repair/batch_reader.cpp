@@ -79,8 +79,8 @@ bool is_batch_published(FileSystem& disk, const BatchKey& key, BatchReader::Cach
 
 }  // namespace
 
-void BatchReader::probe_batch(const BatchKey& key, ProbeCompletion completion) {
-  if (has_failed_read_ || staging_.find_batch(key)) {
+void BatchReader::probe_batch(const BatchKey& key, bool verifies, ProbeCompletion completion) {
+  if (verifies || has_failed_read_ || staging_.find_batch(key)) {
     return read(key,
                 [completion = std::move(completion)](std::optional<ByteView> batch, Time /*now*/) {
                   completion(batch ? std::optional(!batch->empty()) : std::nullopt);

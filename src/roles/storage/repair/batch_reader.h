@@ -24,8 +24,8 @@ class BatchReader {
 
   /// The argument is `std::nullopt` after a disk error.
   using ProbeCompletion = std::function<void(std::optional<bool>)>;
-  /// Determines whether the node has the batch, if possible from a segment's index alone.
-  void probe_batch(const BatchKey& key, ProbeCompletion completion);
+  /// Determines whether the node has the batch. Without `verifies`, an index may suffice.
+  void probe_batch(const BatchKey& key, bool verifies, ProbeCompletion completion);
 
  private:
   StagingArea& staging_;
