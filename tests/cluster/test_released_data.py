@@ -227,6 +227,16 @@ def test_lock_the_first_release_out_of_continued_archives(five_runs):
     five_runs.audit()
 
 
+def test_keep_the_first_release_from_beginning_a_ledger_in_a_newer_archive(cluster):
+    """With an empty outcome log, that build replaces ledger file 0 through this temporary file."""
+    cluster.run()
+    for index in range(2):
+        path = cluster.data_directory / f"storage-{index}/ledger/000000/replacement.tmp"
+        with pytest.raises(OSError, match="not empty"):
+            path.rmdir()
+    cluster.audit()
+
+
 def format_unrecorded_destination(cluster):
     """The ledgers of later releases than 92b5397 record the destination, which is then adopted."""
     if not (cluster.directory / "tier-0/.talvik-destination").read_text():

@@ -121,6 +121,9 @@ LastFile recover_archive(FileSystem& disk, bool quarantines) {
   const uint64_t first_file = summarize_archive(last).retention.get_first_kept_file();
   try_logged_operation(
       [&] { lock_out_first_release(disk, first_file, read_ledger_file(disk, first_file)); });
+  // Without a readable file or log, that build would replace file 0 through this temporary file.
+  try_logged_operation(
+      [&] { disk.create_directories(get_ledger_directory(0) + "/replacement.tmp/lockout"); });
   return last;
 }
 
