@@ -107,7 +107,13 @@ void ClusterDriver::wait_for_cluster() {
     apply_selection(*get_status());
     wait_until("start", is_started);
   }
-  commit_pending_losses();
+  try {
+    commit_pending_losses(deployment_.data_directory, [this](const Command& command) {
+      return submit_command(command, get_stall_timeout());
+    });
+  } catch (const std::runtime_error& error) {
+    console_.print_message(error.what());
+  }
   is_starting_ = false;
   startup_time_ = get_monotonic_time() - launch_time_;
   console_.print_message(fmt::format("{} nodes {} in {:.1f} s; console at {}/", started_count,
@@ -130,15 +136,6 @@ void ClusterDriver::apply_selection(ClusterStatus status) {
       (status.menu.ignores_cluster_file || !status.menu.is_configured))
     throw InputError(result.message);
   console_.print_message(result.message);
-}
-
-void ClusterDriver::commit_pending_losses() {
-  for (const auto& [run, blocks] : read_pending_losses(deployment_.data_directory)) {
-    const CommandResult result = submit_command(
-        {.kind = Command::kRecordTransfer, .run = run, .lost_blocks = blocks}, get_stall_timeout());
-    if (result.status != CommandResult::kCommitted) return console_.print_message(result.message);
-    for (const uint32_t block : blocks) remove_pending_loss(deployment_.data_directory, run, block);
-  }
 }
 
 void ClusterDriver::close_open_run() {

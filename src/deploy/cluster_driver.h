@@ -65,7 +65,6 @@ class ClusterDriver {
   bool has_all_reports(const ClusterStatus& status);
   /// Throws InputError if the cluster file's selection cannot start, unless a run is in progress.
   void apply_selection(ClusterStatus status);
-  void commit_pending_losses();
   void read_snapshot(Time now);
   void check_startup();
 

@@ -11,6 +11,7 @@
 #include <future>
 #include <thread>
 
+#include "base/periodic_task.h"
 #include "base/shared_memory.h"
 #include "config/load.h"
 #include "config/membership.h"
@@ -32,6 +33,7 @@
 #include "roles/storage/storage_node.h"
 #include "roles/trigger/trigger.h"
 #include "runtime/posix_disk.h"
+#include "service/control/client.h"
 #include "service/control/cluster_monitor.h"
 #include "service/control/server.h"
 #include "service/data/data_server.h"
@@ -44,6 +46,7 @@ namespace {
 
 constexpr Duration kAddressRetryInterval = 500ms;
 constexpr Duration kDiskPollInterval = 100ms;
+constexpr Duration kPendingLossInterval = 2s;
 constexpr Duration kControlCoalescingInterval = 1ms;
 
 /// For settings that a node can run without, and that a container or service manager may refuse.
@@ -174,6 +177,14 @@ class NodeProcess {
         std::bind_front(&DataServer::set_archive_state, &server),
         [&server] { return server.get_copy_progress(); });
     SampleCollector collector(*storage, transport_, samples);
+    const std::jthread loss_reporter =
+        start_periodic_task("committing pending losses", kPendingLossInterval, [this] {
+          const std::filesystem::path directory = node_.data_directory.parent_path();
+          if (access(directory.c_str(), R_OK) != 0) return;
+          commit_pending_losses(directory, [this](const Command& command) {
+            return ControlClient(config_).submit_command(command, kPendingLossInterval);
+          });
+        });
     run_behind_gate(&collector, &server);
   }
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, REPOSITORY, Cluster, create_fault
+from harness import BINARY, REPOSITORY, Cluster, create_fault, wait_until
 from selection_support import stop_run
 from transfer_support import PRUNE, call_transfer, take_run
 
@@ -174,3 +174,19 @@ def test_omit_good_block_with_lost_events_of_stopped_cluster(
     cluster.up()
     assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
     assert not list(cluster.data_directory.glob("pending-loss-*"))
+
+
+def test_commit_loss_of_stopped_cluster_without_a_launcher(
+        cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run({"cluster.managers": 1, "cluster.etcd_members": 1})
+    intact_blocks = list_good_blocks(cluster, cluster.data_directory)
+    for path in cluster.data_directory.glob("*/events/*/*.tve"):
+        path.unlink()
+    cluster.call("transfer", tmp_path / "tier-0", "--data", cluster.data_directory, "--run", 1,
+                 "--allow-lost-events")
+    expected = list_good_blocks(cluster, tmp_path / "tier-0")
+    assert expected != intact_blocks
+    for node in ("etcd:0", "manager:0", "storage:0", "storage:1"):
+        cluster.start_node(node)
+    wait_until(lambda: not list(cluster.data_directory.glob("pending-loss-*")))
+    assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected

@@ -6,6 +6,7 @@
 
 #include "base/paths.h"
 #include "offline/reader/local_files.h"
+#include "wire/command.h"
 
 namespace talvik {
 namespace {
@@ -35,6 +36,16 @@ void add_pending_loss(const fs::path& data_directory, RunNumber run, uint32_t bl
 
 void remove_pending_loss(const fs::path& data_directory, RunNumber run, uint32_t block) {
   if (fs::remove(get_path(data_directory, run, block))) sync_path(data_directory);
+}
+
+void commit_pending_losses(const fs::path& data_directory,
+                           const std::function<CommandResult(const Command&)>& submit_command) {
+  for (const auto& [run, blocks] : read_pending_losses(data_directory)) {
+    const CommandResult result =
+        submit_command({.kind = Command::kRecordTransfer, .run = run, .lost_blocks = blocks});
+    if (result.status != CommandResult::kCommitted) throw std::runtime_error(result.message);
+    for (const uint32_t block : blocks) remove_pending_loss(data_directory, run, block);
+  }
 }
 
 }  // namespace talvik
