@@ -214,9 +214,8 @@ SubcommandAction define_transfer(CLI::App& parser) {
       ->excludes("--follow");
   parser
       .add_option("--give-up", options.given_up,
-                  "A storage:N that cannot answer, and whose events count as lost; repeatable")
-      ->allow_extra_args(false)
-      ->needs("--allow-lost-events");
+                  "A storage:N that cannot answer whether it has a lost file; repeatable")
+      ->allow_extra_args(false);
   parser
       .add_flag("--new-destination", options.is_new_destination,
                 "Accept destinations that were replaced or emptied since the cluster used them")

@@ -112,6 +112,19 @@ def test_transfer_raw_fragments_before_pruning(cluster, detector):
         list_raw_fragments(cluster.data_directory)
 
 
+def test_transfer_without_lost_raw_fragments_only_with_the_option(cluster, detector):
+    start_run(cluster, detector, count_end=500, lost_event=500, fragment_end=600)
+    wait_for_stop(cluster)
+    cluster.down()
+    for path in cluster.data_directory.glob("storage-*/events/*/*.tve"):
+        path.unlink()
+    destination = cluster.directory / "destination"
+    transfer = ["transfer", destination, "--data", cluster.data_directory, "--run", 1]
+    assert cluster.call(*transfer, check=False).returncode == 1
+    assert "raw fragments of source=1" in cluster.call(*transfer, "--allow-lost-events").stdout
+    assert "raw/source-" in cluster.call("audit", destination, check=False).stdout
+
+
 def test_flag_blocks_and_add_no_event_after_counter_jump_without_records(cluster, detector):
     start_run(cluster, detector, record_end=0, counter_jump_event=600)
     cluster.wait_for_status(lambda status: status["triggered"] > 1200)

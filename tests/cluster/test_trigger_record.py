@@ -8,6 +8,7 @@ import sys
 import time
 
 import numpy as np
+import pytest
 
 import run_support
 from harness import BINARY, Cluster, create_fault, wait_until
@@ -435,6 +436,37 @@ def test_transfer_no_records_while_the_only_copy_with_times_is_unreadable(cluste
     outcomes = talvik.Run(destination, 1).load_outcomes()
     assert outcomes["trigger_time_ns"][5] > 0
     assert outcomes["flags"][5] & talvik.Flag.TRIGGER_RECORD_LOST == 0
+
+
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_retire_no_run_while_a_retired_node_may_have_its_trigger_record(
+        cluster: Cluster, is_given_up: bool) -> None:
+    settings = {"cluster.storage_nodes": 3, **run_support.NO_RESTARTS}
+    cluster.run(settings)
+    settings["cluster.retired"] = ["storage:2"]
+    cluster.run(settings)
+    for name in ("trigger-0", "storage-0/triggers", "storage-1/triggers"):
+        shutil.rmtree(cluster.data_directory / name / "run-000001")
+    held_path = cluster.data_directory / "storage-2/triggers/run-000001"
+    hidden_path = held_path.rename(cluster.directory / "hidden")
+    cluster.up(settings)
+    cluster.kill_nodes("storage:2")
+    hidden_path.rename(held_path)
+    destination = cluster.directory / "tier-0"
+    cluster.call("format", "--destination", destination)
+    transfer = ["transfer", destination, "--config", cluster.config_path, "--run", 1, "--prune",
+                "--redundant", "--retire", "--allow-lost-trigger-record"]
+    result = cluster.call(*transfer, check=False)
+    assert result.returncode == 1 and "--give-up storage:2" in result.stderr
+    if is_given_up:
+        transfer += ["--give-up", "storage:2"]
+    else:
+        cluster.start_node("storage:2")
+    wait_until(lambda: "run=1 is retired" in cluster.call(*transfer, check=False).stdout)
+    times_ns = talvik.Run(destination, 1).load_outcomes()["trigger_time_ns"]
+    assert np.any(times_ns > 0) != is_given_up
+    log = cluster.call("log", "--config", cluster.config_path).stdout
+    assert ("--give-up storage:2" in log) == is_given_up
 
 
 def test_read_no_file_of_another_run_with_the_same_number(cluster: Cluster) -> None:

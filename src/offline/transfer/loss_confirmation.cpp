@@ -8,18 +8,6 @@ namespace {
 /// The holders of each batch, by its first event and id.
 using BatchSet = std::map<std::pair<EventNumber, uint64_t>, std::array<uint16_t, 2>>;
 
-BatchSet list_batches(const ExpectedLuminosityBlock& expected,
-                      const std::vector<EventNumber>& events) {
-  BatchSet batches;
-  for (const EventNumber event : events) {
-    const BlockOutcome& outcome =
-        std::ranges::upper_bound(expected.outcomes, event, {}, &DecidedBlock::get_end_event)
-            ->outcome;
-    batches[{outcome.first_event, outcome.batch_id}] = outcome.storage_nodes;
-  }
-  return batches;
-}
-
 /// Returns why `node` may have one of `batches`, or an empty string.
 std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber run,
                                const BatchSet& batches, const TransferOptions& options) {
@@ -30,7 +18,7 @@ std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber r
       (!options.retired_nodes.contains(id) || std::ranges::any_of(batches, is_holder));
   const auto entry = source.storage_nodes.find(node);
   if (entry == source.storage_nodes.end()) {
-    return must_answer ? "it is not in the cluster file, or has no directory here" : "";
+    return must_answer ? describe_silent_node(node, "it is not in the cluster file") : "";
   }
   try {
     const NodeFiles& files = *entry->second;
@@ -43,17 +31,19 @@ std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber r
           copy.path, copy.first_event);
     }
     if (must_answer && options.has_cluster_file && files.count_ledger_files() == 0) {
-      return "its directory has no ledger file; check that its disk is mounted";
+      return describe_silent_node(node, "it has no ledger file; check that its disk is mounted");
     }
   } catch (const std::runtime_error& error) {
-    if (!must_answer) return {};
-    return fmt::format("it cannot be read: {}. If its disk is lost for good, add --give-up {}",
-                       error.what(), format_node_id(id));
+    if (must_answer) return describe_silent_node(node, error.what());
   }
   return {};
 }
 
 }  // namespace
+
+std::string describe_silent_node(uint16_t node, std::string_view reason) {
+  return fmt::format("{}. If its disk is lost for good, add --give-up storage:{}", reason, node);
+}
 
 std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptions& options) {
   std::set<uint16_t> nodes;
@@ -72,9 +62,14 @@ void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected
   const uint32_t block = expected.description.block.interval.luminosity_block;
   source.check_holds_run(run);
   // `expected` lacks most relocations. A later one may have made any node a holder.
-  const Ledger latest(source);
-  const BatchSet batches = list_batches(
-      read_expected_block(latest, latest.read_run_header(run), expected.description), events);
+  const BatchLocator locator(Ledger(source).read_run_header(run));
+  BatchSet batches;
+  for (const EventNumber event : events) {
+    const BlockOutcome& outcome =
+        std::ranges::upper_bound(expected.outcomes, event, {}, &DecidedBlock::get_end_event)
+            ->outcome;
+    batches[{outcome.first_event, outcome.batch_id}] = locator.get_holders(outcome);
+  }
   for (const uint16_t node : list_storage_nodes(source, options)) {
     const std::string reason = find_possible_copy(source, node, run, batches, options);
     if (reason.empty()) continue;

@@ -5,6 +5,9 @@
 
 namespace talvik {
 
+/// Returns `reason`, and how to continue without the answer of storage node `node`.
+std::string describe_silent_node(uint16_t node, std::string_view reason);
+
 /// Returns the storage nodes of `source`, and those of the ledger that its cluster file lacks.
 std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptions& options);
 

@@ -53,38 +53,48 @@ std::map<uint32_t, TriggerFile> read_damaged_trigger_files(const fs::path& recor
   return files;
 }
 
-/// Throws std::runtime_error if the cluster has more of a trigger file than `records`. With
-/// `needs_all_nodes`, also if a node that may have a copy of that file cannot be read.
+/// The nodes that must answer. A retired one can have the only copy of a trigger file.
+enum class Witnesses : uint8_t { kNone, kMembers, kAll };
+
+/// Throws std::runtime_error if the cluster has more of a trigger file than `records`, or if one of
+/// `witnesses` cannot be read and is not given up.
 void confirm_trigger_loss(const Dataset& source, const TriggerIndex& index, const fs::path& records,
-                          const TransferOptions& options, bool needs_all_nodes) {
+                          const TransferOptions& options, Witnesses witnesses) {
   const std::map<uint32_t, TriggerFile> damaged_files = read_damaged_trigger_files(records, index);
   if (damaged_files.empty()) return;
-  const RunNumber run = index.run;
-  const auto throw_not_lost = [run](uint32_t block) {
-    throw std::runtime_error(fmt::format("the cluster has a more complete trigger record {}",
-                                         fs::path(get_trigger_record_path(run, block)).string()));
+  const auto find_better_file = [&](const auto& read_file) {
+    return std::ranges::find_if(damaged_files, [&](const auto& damaged) {
+      return read_file(damaged.first).is_better_than(damaged.second);
+    });
   };
   const TriggerFiles cluster_files(source, index);
-  for (const auto& [block, file] : damaged_files) {
-    if (cluster_files.read_file(block).is_better_than(file)) throw_not_lost(block);
-  }
-  if (!needs_all_nodes) return;
+  auto better = find_better_file([&](uint32_t block) { return cluster_files.read_file(block); });
   // TriggerFiles skips the nodes that fail.
-  std::vector<NodeFilesPointer> nodes = {source.trigger};
-  for (const uint16_t node : list_storage_nodes(source, options)) {
-    if (options.retired_nodes.contains({Role::kStorage, node})) continue;
-    if (!source.storage_nodes.contains(node)) {
-      throw std::runtime_error(fmt::format(
-          "run={} may have trigger files on storage:{}, which is not in the cluster file", run,
-          node));
+  const auto ask_node = [&](const NodeFiles& files) {
+    if (better != damaged_files.end()) return;
+    better = find_better_file([&](uint32_t block) { return index.read_file(files, block); });
+  };
+  if (witnesses != Witnesses::kNone) {
+    ask_node(*source.trigger);
+    for (const uint16_t node : list_storage_nodes(source, options)) {
+      const NodeId id{Role::kStorage, node};
+      if (options.given_up.contains(format_node_id(id)) ||
+          (witnesses == Witnesses::kMembers && options.retired_nodes.contains(id)))
+        continue;
+      try {
+        if (!source.storage_nodes.contains(node))
+          throw std::runtime_error("it is not in the cluster file");
+        ask_node(*source.storage_nodes.at(node));
+      } catch (const std::runtime_error& error) {
+        throw std::runtime_error(fmt::format("run={} may have trigger files on storage:{}: {}",
+                                             index.run, node,
+                                             describe_silent_node(node, error.what())));
+      }
     }
-    nodes.push_back(source.storage_nodes.at(node));
   }
-  for (const NodeFilesPointer& files : nodes) {
-    for (const auto& [block, file] : damaged_files) {
-      if (index.read_file(*files, block).is_better_than(file)) throw_not_lost(block);
-    }
-  }
+  if (better == damaged_files.end()) return;
+  throw std::runtime_error("the cluster has a more complete trigger record " +
+                           get_trigger_record_path(index.run, better->first));
 }
 
 /// Copies to `new_records` each trigger file of which `old_records` has more.
@@ -134,7 +144,7 @@ std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledge
   try {
     if (existed) {
       std::vector<FileStamp> files = audit_records(records, ledger, run.start, options);
-      confirm_trigger_loss(source, triggers, records, options, /*needs_all_nodes=*/false);
+      confirm_trigger_loss(source, triggers, records, options, Witnesses::kNone);
       return files;
     }
   } catch (const std::runtime_error& error) {
@@ -143,8 +153,7 @@ std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledge
   create_subdirectories(partial.get_path(records).parent_path(), partial.get_path(records));
   copy_run_records(source, ledger, run.start.run, partial.get_path(records));
   if (existed) merge_trigger_files(records, partial.get_path(records), triggers);
-  confirm_trigger_loss(source, triggers, partial.get_path(records), options,
-                       /*needs_all_nodes=*/true);
+  confirm_trigger_loss(source, triggers, partial.get_path(records), options, Witnesses::kMembers);
   std::vector<FileStamp> files =
       audit_records(partial.get_path(records), ledger, run.start, options);
   for (FileStamp& file : files) {
@@ -376,7 +385,7 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
                       std::back_inserter(result.files));
     if (is_retirement) {
       confirm_trigger_loss(source, create_trigger_index(ledger, run), records, options,
-                           /*needs_all_nodes=*/true);
+                           Witnesses::kAll);
     }
     std::ranges::move(
         transfer_raw_fragments(source, ledger, start.run, directory, partial, options),
