@@ -40,7 +40,8 @@ Each `up` checks for a limited time, so the last host decides. `up --foreground`
 - Data of 35c09291 with a dependency, stopped cleanly and killed in a run, on nodes without a launcher: the prescale stayed, and both runs replayed. Closing the killed run took 10 s more, because no filter matches its menu.
 - A sparse `selection.files` entry of 16 GiB: `up` took 10 s and `start` 2.5 s. Each `start` reads the files on the manager's host.
 - The first write through a shared mapping, and a rename. By reading, a further write to a dirty page sets no time; the manual now says so.
-- By reading, `reload` applies only the table of the active manager's host, and a run cannot close while a prescale lacks its block.
+- A `reload` of a stale file on a standby's or a filter's host kept the menu.
+- By reading, a run cannot close while a prescale lacks its block.
 
 ## Changed tests
 

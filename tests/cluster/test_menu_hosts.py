@@ -91,3 +91,15 @@ def test_load_library_from_the_directory_of_the_filters_cluster_file(cluster, ho
     assert not status["menu"]["next_run_error"]
     take_run(cluster)
     check_verdicts(cluster, 0)
+
+
+def test_keep_menu_if_another_host_than_the_active_managers_reloads_a_stale_file(cluster, hosts):
+    libraries = [hosts.install_selection(f"release-{index}", index) for index in range(2)]
+    hosts.start(libraries[1])
+    standby = ["second", "first"][take_run(cluster)["active_manager"]]
+    for name in (standby, "farm"):
+        path = cluster.directory / name / "cluster.toml"
+        path.write_text(path.read_text().replace("release-1", "release-0"))
+        assert "applies once the host of manager" in hosts.call("reload", name).stdout
+    take_run(cluster)
+    check_verdicts(cluster, 1, run=2)
