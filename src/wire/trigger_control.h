@@ -12,14 +12,14 @@ inline constexpr Duration kRunStartTimeout = 1s;
 struct TimedStateChange {
   RunState state = RunState::kRunning;
   std::optional<Duration> run_time;  ///< Set once the ledger has it.
-  /// Otherwise the time from the commit to the sending of the status. Without either, the change
-  /// counts as simultaneous with the previous one.
-  std::optional<Duration> age;
-  TALVIK_FIELDS(state, run_time, age)
+  Duration age{};           ///< Otherwise the time from the commit to the sending of the status.
+  bool is_undated = false;  ///< No running node saw the commit, so `age` is a lower bound.
+  TALVIK_FIELDS(state, run_time, age, is_undated)
 
   /// The arguments are the run times of the previous change, and of the sending of the status.
   Duration get_run_time(Duration previous_time, Duration send_time) const {
-    return std::max(previous_time, run_time.value_or(age ? send_time - *age : previous_time));
+    if (is_undated && state == RunState::kRunning) return previous_time;  // Hides no dead time.
+    return std::max(previous_time, run_time.value_or(send_time - age));
   }
 };
 

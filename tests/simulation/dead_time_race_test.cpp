@@ -1,5 +1,7 @@
 // Commands that are committed while the trigger node is absent. The run's times must agree with the
 // client's clock, and its vetoes with the hardware's log.
+#include <gtest/gtest-spi.h>
+
 #include "format/time_accounting.h"
 #include "simulation/hardware_fixture.h"
 
@@ -229,6 +231,24 @@ TEST_P(DeadTimeRace, ChargeHangToTriggerAlthoughManagerAnswersLate) {
   EXPECT_GT(get_dead_time(kTriggerId), 3500ms);
   EXPECT_LT(get_dead_time(manager), 1s);
   finish_test();
+}
+
+TEST_P(DeadTimeRace, MeasureAllTimeOfFailoverAndOfOneBlockedLink) {
+  prepare_cluster();
+  send_command(Command::kStart);
+  simulator.run_for(1s);
+  send_command(Command::kPause);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(2s);
+  send_command(Command::kResume);
+  simulator.run_for(1s);
+  const NodeId manager = cluster->get_leader();
+  cluster->get_network().block_link(manager, kTriggerId);
+  simulator.run_for(3s);
+  cluster->get_network().unblock_link(manager, kTriggerId);
+  simulator.run_for(2s);
+  EXPECT_EQ(get_dead_time(BusyCause::kUnmeasured), 0ns);
+  check_totals();
 }
 
 TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfManagers) {
@@ -500,6 +520,28 @@ TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounte
   get_hardware().reports_paused_time = false;
   EXPECT_NEAR(to_seconds(measure_dead_time_after_undelivered_pause()), 2, 0.05);
   EXPECT_NEAR(to_seconds(get_dead_time(BusyCause::kUnmeasured)), 2, 0.05);
+}
+
+// A known issue, so the check is expected to fail.
+TEST_P(HardwareDeadTimeRace, KeepBusyTimeAmongDenseRecordsBeforeUndeliveredPause) {
+  start_hardware({"readout.buffer_size=2MB"});
+  get_hardware().loss_probability = 1;
+  for (int index = 0; index < 10; ++index) {
+    get_hardware().set_credit_margin(1'000'000);
+    simulator.run_for(100ms);
+    get_hardware().set_credit_margin(0);
+    simulator.run_for(20ms);
+  }
+  get_hardware().set_rate(1e-6);
+  send_command(Command::kPause);
+  simulator.run_for(1s);
+  send_command(Command::kResume);
+  get_hardware().loss_probability = 0;
+  simulator.run_for(1s);
+  stop_run();
+  const ClusterStatus status = get_status();
+  EXPECT_NEAR(to_seconds(status.paused_time + sum_dead_times(status.dead_times)), 1, 0.05);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(status.paused_time, 250ms), "paused_time");
 }
 
 // The event query denies the events beyond `totals` if `trigger_reading_time` follows the request.

@@ -110,6 +110,46 @@ TEST_P(RunClockRace, MarkOutageOfAllWitnessesDuringStartAsUnmeasured) {
   check_unmeasured_start();
 }
 
+TEST_P(RunClockRace, MarkUndatedPauseAlthoughManagersRegainRunClock) {
+  finish_first_run();
+  execute_command(*cluster, {Command::kStart});
+  wait_for_events(200);
+  const auto restart_managers = [this] {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kManager) restart_node(node, StopMode::kKill);
+    }
+  };
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  // Only the readouts keep the run clock.
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender.role == Role::kReadout && message.receiver.role == Role::kManager;
+  };
+  restart_managers();
+  execute_command(*cluster, {Command::kPause});
+  const Duration pause_time = simulator.get_time() - cluster->get_run().start_time;
+  simulator.run_for(5s);  // Hardware first uses its credit.
+  execute_command(*cluster, {Command::kResume});
+  restart_managers();
+  cluster->get_network().should_delay = nullptr;
+  simulator.run_for(3s);
+  if (GetParam() >= 2) restart_managers();
+  simulator.run_for(3s);
+  const Duration return_time = simulator.get_time() - cluster->get_run().start_time;
+  cluster->start_node(kTriggerId);
+  simulator.run_for(3s);
+  wait_for_events(200);
+  finish_test();
+  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
+    const TriggerInterval& interval = block.interval;
+    if (block.run == 2 && interval.end_time > pause_time && interval.start_time < pause_time + 5s) {
+      EXPECT_EQ(has_unmeasured_time(interval), !interval.dead_times.empty());
+    }
+  }
+  const std::vector<TriggerInterval> blocks = list_unmeasured_blocks();
+  ASSERT_FALSE(blocks.empty());
+  EXPECT_LT(blocks.back().end_time, return_time - 2s);  // Later dead time has a cause again.
+}
+
 TEST_P(RunClockRace, ContinueGeneratorWhoseClockNoNodeHasHeard) {
   finish_first_run(false);
   bool has_clock_started = false;

@@ -17,6 +17,7 @@ RunPauses find_run_pauses(const TriggerControl& control, Duration send_time, Dur
   Duration time{};
   for (const TimedStateChange& change : control.state_changes) {
     time = change.get_run_time(time, send_time);
+    if (change.is_undated) result.undated_end = send_time - change.age;
     if (change.state == RunState::kPaused) {
       result.pauses.push_back({time, Duration::max()});
     } else if (change.state == RunState::kDraining) {

@@ -18,6 +18,7 @@ struct RunPauses {
   std::vector<TimeInterval> pauses;  ///< In order. The last one may end at `Duration::max()`.
   Duration stop_time = Duration::max();
   Duration confirmed_time = Duration::max();  ///< No unknown command is earlier.
+  Duration undated_end{};                     ///< Each command that no clock has dated is earlier.
 
   /// Returns the part of `interval` that `pauses` cover.
   Duration sum_paused_time(TimeInterval interval) const { return sum_overlap(pauses, interval); }

@@ -125,7 +125,10 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
     run_.record.release_committed(control);
-    if (!run_.driver && !awaits_start_witness(now)) create_driver(now);
+    // A readout may yet tell a restarted manager when the run was started.
+    const bool awaits_witness =
+        is_start_unmeasured(now) && run_.start_age.get_run_time(now) < kRunStartTimeout;
+    if (!run_.driver && !awaits_witness) create_driver(now);
   } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
     spdlog::error("another trigger process has taken over run={}", run_.number);
   }
@@ -195,21 +198,10 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
   send_status(now);
 }
 
-// A readout may yet tell a restarted manager when the run was started.
-bool Trigger::awaits_start_witness(Time now) const {
+// True if all managers and readouts have restarted before the record began.
+bool Trigger::is_start_unmeasured(Time now) const {
   return !run_.is_start_age_measured && !run_.previous_clock.get_run_time(now) &&
-         run_.record.get_open_block().end_time == 0ns &&
-         run_.start_age.get_run_time(now) < kRunStartTimeout;
-}
-
-// Once all managers and readouts have restarted, only hardware that is in the run has a continuous
-// clock, and that dates neither the start nor the other commands.
-bool Trigger::has_unmeasured_outage(Time now) const {
-  return !run_.is_start_age_measured && !run_.previous_clock.get_run_time(now) &&
-         (run_.record.get_open_block().end_time == 0ns ||
-          !std::ranges::all_of(get_control().state_changes, [](const TimedStateChange& change) {
-            return change.run_time.has_value();
-          }));
+         run_.record.get_open_block().end_time == 0ns;
 }
 
 void Trigger::create_driver(Time now) {
@@ -350,7 +342,7 @@ void Trigger::poll_device(Time now) {
     flush_time_ = now + settings_.tick;
     driver.flush_chunk();
   }
-  if (!had_clock && driver.get_run_time(now) && has_unmeasured_outage(now))
+  if (!had_clock && driver.get_run_time(now) && is_start_unmeasured(now))
     run_.classifier.set_unmeasured_end(*driver.get_run_time(now));
   record_chunks(driver.find_pauses(conditions, now), cause);
   const bool is_busy =

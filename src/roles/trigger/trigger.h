@@ -77,14 +77,13 @@ class Trigger final : public Node {
   void open_run(const ManagerStatus& status);
   void reopen_run_if_outdated(const ManagerStatus& status);
   void restore_run(const RecoveredRecord& record, Time now);
-  bool awaits_start_witness(Time now) const;
   void create_driver(Time now);
   std::optional<SourceId> recover_announcements();
   void poll_device(Time now);
   void add_span(TriggerSpan span);
   void take_spans();
   void request_announcements(SourceId source);
-  bool has_unmeasured_outage(Time now) const;
+  bool is_start_unmeasured(Time now) const;
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);

@@ -109,7 +109,7 @@ TEST_F(RecorderTest, keep_every_chunk_after_a_damaged_one) {
       std::vector<TriggerChunk> expected;
       for (uint32_t index = 0; index <= kCount; ++index) expected.push_back(create_chunk(index));
       expected[damaged].time_offsets.clear();
-      expected[damaged].interval.dead_times = {{kTriggerId, 10ms}};
+      expected[damaged].interval.dead_times = {{BusyCause::kUnmeasured, 10ms}};
 
       EXPECT_TRUE(open_run().chunks.at(damaged).replaces_damage);
       write_chunks(kCount, kCount + 1);

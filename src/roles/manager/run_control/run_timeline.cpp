@@ -38,10 +38,15 @@ void RunTimeline::collect_records(const LedgerState& ledger, std::optional<Durat
       records.emplace_back(StateChangeAge{ledger.run, now - *start_time_});
     return;
   }
+  const TriggerProgress& progress = ledger.pending_blocks.open;
   Duration time{};
   for (const CommittedStateChange& committed : ledger.state_changes) {
     const TimedStateChange change = get_timed_change(ledger, committed, run_time, now);
     time = change.get_run_time(time, *present);
+    // A committed estimate would look measured, so the trigger must have marked its outage first.
+    if (change.is_undated && !progress.ends_run &&
+        progress.interval.end_time < *present - change.age)
+      continue;
     if (!change.run_time || !committed.run_time)
       records.emplace_back(StateChangeTime{ledger.run, committed.sequence, time});
   }
@@ -89,10 +94,7 @@ TimedStateChange RunTimeline::get_timed_change(const LedgerState& ledger,
     if (!has_seen_start_) return {change.state, change.start_age};
     return {.state = change.state, .age = std::max(age, now - *start_time_ - *change.start_age)};
   }
-  // A time that no node knows is chosen so that it hides no dead time.
-  if (commit.observation == Observation::kLate && change.state == RunState::kRunning)
-    return {change.state};
-  return {.state = change.state, .age = age};
+  return {change.state, std::nullopt, age, commit.observation == Observation::kLate};
 }
 
 }  // namespace talvik

@@ -44,7 +44,7 @@ std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses, 
       break;
     update_ambiguous_time(pauses);
     classify_first_chunk(pauses, cause);
-    if (interval.start_time < unmeasured_end_) {
+    if (interval.start_time < std::max(unmeasured_end_, pauses.undated_end)) {
       const Duration dead_time = sum_dead_times(std::exchange(interval.dead_times, {}));
       add_dead_time(interval.dead_times, BusyCause::kUnmeasured, dead_time);
     }

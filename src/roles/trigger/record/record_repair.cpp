@@ -132,7 +132,7 @@ void repair_chunks(const PendingLuminosityBlocks& committed, ChunksByLuminosityB
       if (position.luminosity_block < block) chunk.uncertainty += uncertainty;
       while (position < start) {
         TriggerChunk gap = create_gap_chunk(chunk.run, position, start);
-        add_dead_time(gap.interval.dead_times, kTriggerId, start.time - position.time);
+        add_dead_time(gap.interval.dead_times, BusyCause::kUnmeasured, start.time - position.time);
         gap.uncertainty = uncertainty;
         gap.uncertainty.event_count =
             std::max(uncertainty.event_count, count_uncertain_events_before(position, chunks));
