@@ -10,6 +10,7 @@
 
 #include "base/paths.h"
 #include "base/posix_file_system.h"
+#include "base/random.h"
 #include "base/system.h"
 #include "config/syntax/ipv4.h"
 #include "ledger/records.h"
@@ -17,6 +18,20 @@
 namespace talvik {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+/// Returns the bits in which the disk id of `directory` differs from the number in its label. No
+/// copying program can set a creation time. Returns 0 if the file system keeps none.
+uint64_t hash_creation_time(const fs::path& directory) {
+  struct statx status {};
+  check_system_call(statx(AT_FDCWD, directory.c_str(), 0, STATX_BTIME, &status) == 0,
+                    "statx " + directory.string());
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return combine_seeds(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) << 32;
+}
+
+}  // namespace
 
 void check_directory_user(const fs::path& directory) {
   fs::path existing = fs::absolute(directory);
@@ -45,7 +60,8 @@ std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
   std::smatch match;
   if (!std::regex_search(fields, match, pattern)) return label;
   label.ledger_version = std::stoul(match[1]);
-  label.disk_id = match[3].matched ? std::stoull(match[3], nullptr, 16) : 0;
+  if (match[3].matched)
+    label.disk_id = std::stoull(match[3], nullptr, 16) ^ hash_creation_time(directory);
   label.is_adopted = match[4].matched;
   if (label.ledger_version <= kLedgerVersion) return label;
   throw InputError(fmt::format(
@@ -56,9 +72,9 @@ std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
 
 // Builds before ledger version 5 compare the whole file with its first line, and so refuse it.
 void write_disk_label(const fs::path& directory, const DiskLabel& label) {
-  const std::string text =
-      fmt::format("{}\nledger version {}\ndisk {:016x}{}\n", label.owner, kLedgerVersion,
-                  label.disk_id, label.is_adopted ? " adopted" : "");
+  const std::string text = fmt::format(
+      "{}\nledger version {}\ndisk {:016x}{}\n", label.owner, kLedgerVersion,
+      label.disk_id ^ hash_creation_time(directory), label.is_adopted ? " adopted" : "");
   if (!fs::exists(directory / kDiskLabelName))
     return replace_file(directory / kDiskLabelName, text);
   // A write in place needs no new block, so it also succeeds on a full disk.
@@ -97,6 +113,7 @@ bool format_disk(const Config& config, NodeId node, bool renews) try {
 }
 
 void format_disks(const Config& config, const std::vector<NodeId>& nodes) {
+  if (secure_getenv("TALVIK_NO_AUTO_FORMAT") != nullptr) return;
   for (const NodeId node : nodes) {
     if (has_disk(node)) format_disk(config, node);
   }

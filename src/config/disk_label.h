@@ -12,7 +12,7 @@ inline constexpr const char* kLauncherLockName = "launcher.lock";
 struct DiskLabel {
   std::string owner;            ///< Such as "storage:1 of cluster NAME".
   uint32_t ledger_version = 0;  ///< Of the newest build that has used the directory.
-  uint64_t disk_id = 0;         ///< 0 in the label of a release before ledger version 6.
+  uint64_t disk_id = 0;         ///< See base/disk_id.h. 0 before ledger version 6.
   bool is_adopted = false;      ///< The upgrade has drawn `disk_id`, and not `talvik format`.
 };
 
@@ -38,7 +38,7 @@ bool is_formatted(const std::filesystem::path& directory);
 /// directory is another node's, or cannot be written.
 bool format_disk(const Config& config, NodeId node, bool renews = false);
 
-/// Formats those of `nodes` that have a disk.
+/// Formats those of `nodes` that have a disk, unless a service unit has set TALVIK_NO_AUTO_FORMAT.
 void format_disks(const Config& config, const std::vector<NodeId>& nodes);
 
 /// Formats every disk of `config` if all are on loopback addresses and in one directory, and that

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/path_alias.h"
 #include "base/system.h"
 #include "config/syntax/ipv4.h"
 #include "http/tls.h"
@@ -12,7 +13,7 @@ namespace {
 
 void set_error(httplib::Response& response, int status, const std::string& message) {
   response.status = status;
-  set_json_body(response, {{"error", message}});
+  set_json_body(response, {{"error", resolve_path_alias(message)}});
 }
 
 void describe_exception(const httplib::Request& /*request*/, httplib::Response& response,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/disk_id.h"
 #include "ledger/recorded_fraction.h"
 #include "ledger/released_checkpoint.h"
 #include "ledger/restoration.h"
@@ -369,7 +370,10 @@ uint64_t LedgerState::get_disk_id(NodeId node) const {
 }
 
 bool LedgerState::is_replaced_disk(const NodeDisk& disk) const {
-  return disk.disk_id != get_disk_id(disk.node) && std::ranges::count(node_disks, disk) > 0;
+  const uint64_t current_id = get_disk_id(disk.node);
+  return std::ranges::any_of(node_disks, [&](const NodeDisk& earlier) {
+    return earlier.node == disk.node && is_replaced_id(disk.disk_id, current_id, earlier.disk_id);
+  });
 }
 
 void LedgerState::apply(const DestinationRecord& record) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/path_alias.h"
 #include "offline/reader/ledger.h"
 
 namespace talvik {
@@ -52,6 +53,7 @@ void ClaimedDisk::claim_directory(const std::string& owner) {
   if (!directory_ && errno == ENOENT) return;
   check_system_call(static_cast<bool>(directory_), "open");
   const fs::path directory = get_open_path();
+  set_path_alias(directory, path_);
   const DiskLabel stored = read_disk_label(directory).value_or(DiskLabel{owner});
   if (stored.owner != owner) {
     throw InputError(
@@ -78,8 +80,7 @@ void ClaimedDisk::claim_directory(const std::string& owner) {
     if (label_.ledger_version != kLedgerVersion) write_disk_label(directory, label_);
     stored_disk_id_ = label_.disk_id;
   });
-  spdlog::info("{} has disk_id={:016x}, and is open as {}", path_.string(), label_.disk_id,
-               directory.string());
+  spdlog::info("{} has disk_id={:016x}", path_.string(), label_.disk_id);
 }
 
 fs::path ClaimedDisk::get_open_path() const {

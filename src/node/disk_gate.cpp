@@ -18,8 +18,8 @@ void DiskGate::handle_connect(NodeId peer, Time now) {
 }
 
 void DiskGate::handle_disconnect(NodeId peer, Time now) {
-  if (accepting_manager_ == peer) accepting_manager_.reset();
-  if (withheld_status_ && withheld_status_->first == peer) withheld_status_.reset();
+  accepting_managers_.erase(peer);
+  withheld_statuses_.erase(peer);
   if (role_ != nullptr) role_->handle_disconnect(peer, now);
 }
 
@@ -37,22 +37,21 @@ bool DiskGate::handle_message(const Frame& frame, Time now) {
     return dispatch_message<DiskResult>(
         frame, [&](const DiskResult& result) { return handle_result(frame.peer, result, now); });
   }
-  if (frame.peer.role == Role::kManager && frame.type == ManagerStatus::kType) {
-    if (frame.peer != accepting_manager_) transport_.send(frame.peer, report_);
-    if (!refusal_ || is_refused()) {
-      withheld_status_ = {frame.peer, Bytes(frame.body.begin(), frame.body.end())};
-      return true;
-    }
+  if (frame.peer.role == Role::kManager && frame.type == ManagerStatus::kType &&
+      !accepting_managers_.contains(frame.peer)) {
+    withheld_statuses_[frame.peer].assign(frame.body.begin(), frame.body.end());
+    transport_.send(frame.peer, report_);
+    return true;
   }
   return role_ == nullptr || role_->handle_message(frame, now);
 }
 
 bool DiskGate::handle_result(NodeId manager, const DiskResult& result, Time now) {
   if (std::exchange(refusal_, result.refusal) != result.refusal) on_result_(result.refusal);
-  accepting_manager_ = is_refused() ? std::nullopt : std::optional(manager);
-  if (is_refused() || !withheld_status_) return true;
-  const auto [peer, body] = *std::exchange(withheld_status_, std::nullopt);
-  return role_->handle_message({peer, ManagerStatus::kType, body}, now);
+  const auto status = withheld_statuses_.extract(manager);
+  if (is_refused()) return true;
+  accepting_managers_.insert(manager);
+  return !status || role_->handle_message({manager, ManagerStatus::kType, status.mapped()}, now);
 }
 
 }  // namespace talvik

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 
 #include "wire/disk_messages.h"
 #include "wire/node.h"
 
 namespace talvik {
 
-/// Wraps a trigger or storage node, and withholds each ManagerStatus until a manager has accepted
+/// Wraps a trigger or storage node, and withholds each ManagerStatus until its sender has accepted
 /// the node's disk. Until then the role behaves as if it were cut off from the managers: it takes
 /// no part in a run, and a storage node still hands its batches to its peers.
 class DiskGate final : public Node {
@@ -34,9 +36,9 @@ class DiskGate final : public Node {
   DiskReport report_;
   std::function<void(const std::string&)> on_result_;
   std::optional<std::string> refusal_;  // Of the latest result.
-  /// Any other manager is asked too, because this one may have been replaced.
-  std::optional<NodeId> accepting_manager_;
-  std::optional<std::pair<NodeId, Bytes>> withheld_status_;
+  /// Each manager is asked, because a deposed one may not know that the disk has been replaced.
+  std::set<NodeId> accepting_managers_;
+  std::map<NodeId, Bytes> withheld_statuses_;
 };
 
 }  // namespace talvik

@@ -18,6 +18,7 @@
 
 #include "base/assert.h"
 #include "base/log.h"
+#include "base/path_alias.h"
 #include "base/system.h"
 
 namespace talvik {
@@ -142,7 +143,9 @@ class NodeLog final : public spdlog::sinks::sink {
 
  private:
   void enqueue_line(log_msg line, TokenBucket* budget) {
-    line.payload = {line.payload.data(), std::min(line.payload.size(), kMaxLineBytes)};
+    const std::string text =
+        resolve_path_alias({line.payload.data(), std::min(line.payload.size(), kMaxLineBytes)});
+    line.payload = text;
     const std::lock_guard lock(mutex_);
     if (budget != nullptr &&
         (queued_bytes_ > kMaxQueuedBytes || !budget->take_bytes(get_line_size(line)))) {

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, create_host_network, wait_until
+from harness import REPOSITORY, Cluster, create_host_network, wait_until
 from selection_support import find_alarm, stop_run
 from transfer_support import SETTINGS as TRANSFER_SETTINGS
 from transfer_support import take_run
@@ -184,6 +184,36 @@ def test_refuse_a_replaced_disk_but_repair_from_it(cluster) -> None:
     cluster.audit()
 
 
+@pytest.mark.parametrize("node", ["storage:0", "trigger:0"])
+def test_refuse_the_original_of_a_moved_directory(cluster, node: str) -> None:
+    mount_point = cluster.data_directory / node.replace(":", "-")
+    cluster.run({**TWO_NODE_SETTINGS, "trigger.duration": "200ms"})
+    original = unmount_disk(cluster, mount_point.name, "original")
+    shutil.copytree(original, mount_point, dirs_exist_ok=True)
+    cluster.run({**TWO_NODE_SETTINGS, "trigger.duration": "200ms"})
+    copy = unmount_disk(cluster, mount_point.name)
+    original.rename(mount_point)
+    cluster.up(TWO_NODE_SETTINGS)
+    status = cluster.wait_for_status(
+        lambda status: find_alarm(status, "disk_absent") or status["ready"] and status["settled"]
+        and all(node["up"] and node["checked_sequence"] for node in status["storage_nodes"]))
+    assert "--renew" in (find_alarm(status, "disk_absent") or {}).get("advice", "")
+    unmount_disk(cluster, mount_point.name, "original")
+    copy.rename(mount_point)
+    wait_until_healthy(cluster)
+    cluster.down()
+    cluster.audit()
+
+
+def test_name_the_configured_directory_in_logs(cluster) -> None:
+    cluster.run({"trigger.duration": "200ms"})
+    database = next(cluster.data_directory.glob("etcd-0/member-*/member/snap/db"))
+    database.write_bytes(bytes(8192))
+    cluster.run({"trigger.duration": "200ms"})
+    log = (cluster.data_directory / "logs/etcd-0.log").read_text()
+    assert f"the log in {database.parents[2]} is damaged" in log and "/proc/self" not in log
+
+
 def test_count_empty_directories_as_absent_at_a_cold_start(cluster) -> None:
     def get_final_status() -> subprocess.CompletedProcess | None:
         result = cluster.call("status", "--config", cluster.config_path, check=False)
@@ -238,6 +268,27 @@ def test_format_a_local_cluster_only_if_all_of_it_is_new(cluster, subcommand: st
         cluster.spawn("up", path, "--foreground")
         wait_until(lambda: cluster.find_node("storage:0"))
     assert len(list(cluster.data_directory.glob("*/identity"))) == (0 if has_mount_point else 6)
+
+
+@pytest.mark.parametrize("unit", ["talvik", "talvik-node@"])
+def test_format_nothing_from_a_service_unit(cluster, unit: str) -> None:
+    text = (REPOSITORY / f"packaging/systemd/{unit}.service.in").read_text()
+    cluster.environment.update(re.findall(r"^Environment=(\w+)=(.*)", text, re.MULTILINE))
+    path = cluster.write_scenario({"cluster.data_directory": cluster.data_directory})
+    if unit == "talvik":
+        cluster.spawn("up", path, "--foreground")
+        wait_until(lambda: cluster.find_node("storage:0"))
+    else:
+        path = cluster.write_scenario({"cluster.data_directory": cluster.data_directory, "host": [
+            {"address": f"{create_host_network()}.2",
+             "nodes": ["trigger", "readout", "filter", "manager", "storage", "etcd"]}],
+            "node": [{"target": "storage:1", "failure_domain": "other"}]})
+        cluster.spawn("node", "storage", "--config", path, "--id", 0)
+        cluster.wait_for_output("started")
+    assert not list(cluster.data_directory.glob("*/identity"))
+    if unit == "talvik":
+        cluster.format("trigger", "storage", "etcd")
+        wait_until_healthy(cluster)
 
 
 def test_format_no_disk_twice_and_none_of_another_node(cluster) -> None:

@@ -57,6 +57,32 @@ def test_wait_for_unmounted_log(members: DiskCluster, other_disk: str) -> None:
     assert len(members.check_log()) == 20
 
 
+@pytest.mark.parametrize("other_disk", ["unmounted", "new"])
+@pytest.mark.parametrize("at_cold_start", [False, True])
+def test_wait_while_mount_points_show_the_originals_of_moved_directories(
+        members: DiskCluster, other_disk: str, at_cold_start: bool) -> None:
+    members.start_all()
+    for member in (0, 1):
+        members.kill(*members.members if at_cold_start else [member])
+        members.unmount_disk(member, "original")
+        shutil.copytree(members.directory / f"original-etcd-{member}",
+                        members.get_data_directory(member), dirs_exist_ok=True)
+        members.start_all()
+    members.kill(2)
+    members.append_entries(10)
+    members.kill(0, 1)
+    for member in (0, 1):
+        members.unmount_disk(member, "copy")
+    members.mount_disk(0, "original")
+    members.format_disk(1) if other_disk == "new" else members.mount_disk(1, "original")
+    members.check_wait(REPLACED)
+    for member in (0,) if other_disk == "new" else (0, 1):
+        members.unmount_disk(member, "original")
+        members.mount_disk(member, "copy")
+    members.wait_for_voters()
+    assert len(members.check_log()) == 30
+
+
 def test_start_after_two_mounts_have_returned(members: DiskCluster) -> None:
     members.start_all()
     for member in (0, 1):

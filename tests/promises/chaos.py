@@ -12,6 +12,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from client import Client
 from cluster import BINARY, Cluster, format_value, send_signal
@@ -243,9 +244,14 @@ class Injector:
         path = self.cluster.data_directory / node.replace(":", "-")
         old_path = self.state.directory / f"old-{path.name}"
         if disk == "old" and old_path.exists():
-            path.rename(f"{old_path}.next")
-            old_path.rename(path)
-            os.rename(f"{old_path}.next", old_path)  # A later fault brings the replaced disk back.
+            # The directory stays, as on a file system that is rolled back. A later fault brings
+            # the newer files back.
+            next_path = Path(f"{old_path}.next")
+            next_path.mkdir()
+            for source, target in ((path, next_path), (old_path, path)):
+                for entry in list(source.iterdir()):
+                    entry.rename(target / entry.name)
+            next_path.rename(old_path)
             if (path / "identity").read_bytes() != (old_path / "identity").read_bytes():
                 self.cluster.format_disk(node, "--renew")
         elif disk == "empty":

@@ -6,6 +6,7 @@
 #include <compare>
 
 #include "base/codec.h"
+#include "base/disk_id.h"
 
 namespace talvik {
 
@@ -49,8 +50,10 @@ struct MemberDisk {
   TALVIK_FIELDS(id, is_adopted, is_new, format_command)
 
   bool may_follow(const DiskRecord& record) const {
-    return record.disk_id == id || record.disk_id == 0 ||
-           (is_new && std::ranges::count(record.replaced_ids, id) == 0);
+    return (is_new || record.disk_id == 0 || have_same_origin(id, record.disk_id)) &&
+           std::ranges::none_of(record.replaced_ids, [&](uint64_t earlier_id) {
+             return is_replaced_id(id, record.disk_id, earlier_id);
+           });
   }
 };
 

@@ -134,8 +134,8 @@ class Supervisor {
     exchange_.publish_status({});
     const StoredLog& log = stored_log_ = store_->read_log();
     const std::optional<DiskTable> disks = store_->read_disk_table();
-    disk_.is_new =
-        !disk_.is_adopted && disks && get_disk_record(*disks, index_).disk_id != disk_.id;
+    disk_.is_new = !disk_.is_adopted && disks &&
+                   !have_same_origin(get_disk_record(*disks, index_).disk_id, disk_.id);
     status_ = {.nonce = draw_system_random() | 1,
                .position = log.position,
                .ledger_id = get_head(log.keys).ledger_id,

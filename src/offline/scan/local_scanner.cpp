@@ -1,5 +1,6 @@
 #include "offline/scan/local_scanner.h"
 
+#include "base/path_alias.h"
 #include "offline/reader/ledger.h"
 #include "offline/scan/parallel.h"
 #include "offline/scan/recomputer.h"
@@ -120,7 +121,7 @@ class BatchScanner {
         scan_batch({read.segment, entry}, bytes.subspan(entry.offset - start, end - entry.offset),
                    manifest);
       } catch (const std::runtime_error& error) {
-        manifest.defect = error.what();
+        manifest.defect = resolve_path_alias(error.what());
       }
     }
     return manifests;
@@ -175,7 +176,8 @@ ArchiveManifest LocalScanner::scan_archive(LedgerFileRange files) const {
     try {
       scan_ledger_file(*node_, index, index + 1 == file_count, summary, builder);
     } catch (const std::runtime_error& error) {
-      manifest.errors.add_error("{}: {}", get_ledger_file_path(index), error.what());
+      manifest.errors.add_error("{}: {}", get_ledger_file_path(index),
+                                resolve_path_alias(error.what()));
     }
   }
   manifest.index = builder.get_index();
@@ -199,7 +201,7 @@ std::vector<SegmentRead> LocalScanner::list_reads(const ScanRequest& request,
         reads[index] = plan_reads(file.name, segment, request);
         if (owned) check_gaps(*node_, request.run, file, segment, buffer);
       } catch (const std::runtime_error& error) {
-        if (owned) defects[index] = error.what();
+        if (owned) defects[index] = resolve_path_alias(error.what());
       }
     };
   });

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/path_alias.h"
 #include "base/system.h"
 #include "config/syntax/units.h"
 #include "config/tables/cluster_config.h"
@@ -144,7 +145,7 @@ class ParameterReader {
 };
 
 std::string describe_omission(RunNumber run, const std::runtime_error& error) {
-  return fmt::format("run={} is omitted: {}", run, error.what());
+  return fmt::format("run={} is omitted: {}", run, resolve_path_alias(error.what()));
 }
 
 class ShiftQuery {
@@ -229,7 +230,7 @@ class ShiftQuery {
         return std::nullopt;
       }
       ledger_.set_retention(*summary);
-      read_failures_[run] = error.what();
+      read_failures_[run] = resolve_path_alias(error.what());
       return summary;
     }
   }

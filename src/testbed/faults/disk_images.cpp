@@ -8,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/disk_id.h"
 #include "config/disk_label.h"
 
 namespace talvik {
@@ -101,7 +102,8 @@ void DiskImages::replace_disk(NodeId node, DiskState disk) {
     fs::rename(directory, scratch_directory_ / fmt::format("discarded-{}", discarded_count_++));
   }
   if (disk == DiskState::kOld) copy_tree(get_image_path(node), directory);
-  if (has_disk(node)) format_disk(config_, node, /*renews=*/read_disk_id() != discarded_id);
+  if (has_disk(node))
+    format_disk(config_, node, /*renews=*/!have_same_origin(read_disk_id(), discarded_id));
 }
 
 fs::path DiskImages::get_image_path(NodeId node) const {

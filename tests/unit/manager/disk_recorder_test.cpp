@@ -40,6 +40,18 @@ TEST_F(DiskRecorderTest, accept_no_replaced_disk_and_no_unformatted_directory) {
   EXPECT_TRUE(recorder_.list_refusals().empty());
 }
 
+TEST_F(DiskRecorderTest, accept_an_unused_copy_of_the_current_disk_and_then_not_its_original) {
+  constexpr uint64_t kCopy = uint64_t{1} << 32;
+  for (const bool is_adopted : {true, false}) {
+    const uint64_t original = is_adopted ? 5 : 7;
+    for (const uint64_t disk_id : {original, original + kCopy, original + 2 * kCopy})
+      EXPECT_EQ(submit_report(kStorage, {.disk_id = disk_id, .is_adopted = is_adopted}), "");
+    for (const uint64_t disk_id : {original, original + kCopy})
+      EXPECT_NE(submit_report(kStorage, {.disk_id = disk_id, .is_adopted = is_adopted}), "");
+  }
+  EXPECT_NE(submit_report(kStorage, {.disk_id = 5 + 3 * kCopy}), "");
+}
+
 TEST_F(DiskRecorderTest, record_no_disk_of_another_ledger) {
   commit({LedgerIdentity{3}, NodeDisk{kStorage, 5}});
   EXPECT_NE(submit_report(kStorage, {.disk_id = 7, .ledger_id = 4}), "");

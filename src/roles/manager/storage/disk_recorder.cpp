@@ -1,5 +1,7 @@
 #include "roles/manager/storage/disk_recorder.h"
 
+#include "base/disk_id.h"
+
 namespace talvik {
 namespace {
 
@@ -28,10 +30,9 @@ std::optional<DiskResult> DiskRecorder::handle_report(NodeId node, const DiskRep
 std::string DiskRecorder::find_refusal(NodeId node, const DiskReport& report) const {
   if (report.disk_id == 0) return describe_unformatted_disk(report.format_command);
   const uint64_t recorded_id = ledger_.get_disk_id(node);
-  const bool is_accepted =
-      report.disk_id == recorded_id ||
-      (report.is_adopted ? recorded_id == 0 && has_latest_files(ledger_, node, report)
-                         : !ledger_.is_replaced_disk({node, report.disk_id}));
+  const bool is_accepted = report.is_adopted && !have_same_origin(report.disk_id, recorded_id)
+                               ? recorded_id == 0 && has_latest_files(ledger_, node, report)
+                               : !ledger_.is_replaced_disk({node, report.disk_id});
   return is_accepted ? "" : describe_replaced_disk(report.format_command);
 }
 
