@@ -55,10 +55,8 @@ the latest generation of etcd.
 
 - `format` is believed. If an operator formats the mount point of a disk that still exists, that disk counts as lost, until `--renew`. A directory that was formatted, and that no surviving record names, stays a valid replacement (seed 19456 of the model).
 - Only disks that have seen a replacement can refuse the replaced one. If all of them are hidden, the storage nodes' witnesses are the last guard, as for any rolled-back log.
-- A copy of a directory has its id. If the original stays in the mount point and the copy is not renewed, a missing mount looks like a rolled-back disk. The mount tables caught that case. An id that
-  changes at each start would too, but then no old disk could catch up without an operator. Binding the id to the inode would refuse each restored backup.
+- At first a copy of a directory had the id of its original. That lost commits, and [the attack](bugs/attack-disks.md) closed it. An image of a file system still has the same id.
 - A running node keeps its mount busy, and no longer follows a disk that is mounted again after a failure. It needs a restart.
-- The logs of a node name its files by the descriptor's path. The first line of each start gives the directory.
 
 ## Scripts that expected a guess
 

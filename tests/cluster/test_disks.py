@@ -119,19 +119,21 @@ def test_start_no_run_without_the_disk_of_the_trigger(cluster) -> None:
 
 
 def test_name_the_command_for_which_a_cold_start_waits(cluster) -> None:
-    def has_advice() -> bool:
+    def has_advice(command: str) -> bool:
         result = cluster.call("status", "--config", cluster.config_path, "--timeout", "2s",
                               check=False)
-        return "talvik format etcd:1 " in " ".join((result.stdout + result.stderr).split())
+        return command in " ".join((result.stdout + result.stderr).split())
 
     commands = write_two_hosts(cluster, ["etcd:0-1"], ["etcd:2", "trigger"])
     result = cluster.call(*commands[0], "--init", "--foreground", check=False)
     assert result.returncode == 2 and "--init" in result.stderr
     cluster.call(*commands[0])
     cluster.call(*commands[1], "--init")
-    wait_until(has_advice)
+    wait_until(lambda: has_advice("talvik format etcd:1 "))
     assert not list(cluster.data_directory.glob("*-[0-9]"))
-    cluster.format("etcd", "storage")
+    cluster.format("etcd")
+    wait_until(lambda: has_advice("talvik format storage"))
+    cluster.format("storage")
     wait_until_healthy(cluster)
 
 

@@ -206,8 +206,10 @@ bool LogReplica::check_witnesses(Time now) {
   if (!reason.empty()) {
     reason.insert(0, kRefusalPrefix);
   } else if (const std::vector<uint16_t> nodes = list_awaited_nodes(now); !nodes.empty()) {
-    reason = fmt::format("the outcome log is not used until storage:{} has reported its ledger",
-                         fmt::join(nodes, " or storage:"));
+    reason = fmt::format(
+        "the outcome log is not used until storage:{} has reported its ledger. Start that node on "
+        "its disk or, if the disk is new, run `talvik format storage` on its host",
+        fmt::join(nodes, " or storage:"));
   }
   const bool is_allowed = reason.empty();
   if (!are_witnesses_overdue(now) && !has_seen_writer_)
