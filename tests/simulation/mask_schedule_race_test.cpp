@@ -1,4 +1,6 @@
 // A source fails while a mask or an unmask of it is scheduled for a later event.
+#include <random>
+
 #include "simulation/hardware_fixture.h"
 
 namespace talvik::simulation {
@@ -177,6 +179,63 @@ TEST_P(MaskScheduleRace, EndEachScheduledMaskSoonAfterItsEvent) {
     EXPECT_TRUE(is_masked(event + 999));
     EXPECT_FALSE(is_masked(event + 1600));
   }
+  finish_test();
+}
+
+// The readout, the manager and the trigger fail at random times within and between three masks.
+TEST_P(MaskScheduleRace, KeepSeveralMasksThroughAutomaticMasksAndFailovers) {
+  const std::vector<std::string> settings{kOptionalSources, "trigger.rate=500Hz",
+                                          "manager.source_timeout=500ms"};
+  GetParam() % 2 == 0 ? start_hardware(settings) : start_cluster(settings);
+  std::mt19937_64 random(GetParam());
+  std::vector<EventInterval> masks;
+  for (EventNumber event = get_seen_end() + 300; masks.size() < 3; event = masks.back().end) {
+    const EventNumber first_event = event + 1 + random() % 1000;
+    masks.push_back({first_event, first_event + 1 + random() % 1000});
+    execute(Command::kMask, masks.back().first);
+    execute(Command::kUnmask, masks.back().end);
+  }
+  std::vector<bool> decided_masks;
+  while (cluster->get_run().decided_below < masks.back().end && simulator.get_failure().empty()) {
+    const bool kills_readout = random() % 2 == 0;
+    if (kills_readout) cluster->stop_node(kReadout1, StopMode::kKill);
+    simulator.run_for(random() % 1500 * 1ms);
+    if (random() % 2 == 0) restart_node(cluster->get_leader(), StopMode::kKill);
+    if (random() % 3 == 0) restart_node(kTriggerId, StopMode::kKill);
+    simulator.run_for(random() % 1000 * 1ms);
+    if (kills_readout) cluster->start_node(kReadout1);
+    wait_for_events(20);
+    while (decided_masks.size() < cluster->get_run().decided_below)
+      decided_masks.push_back(is_masked(decided_masks.size()));
+  }
+  wait_until(
+      *cluster, "every mask has ended", [&] { return !is_masked(kDistantEvent); }, 120s);
+  for (const auto [first, end] : masks) {
+    for (EventNumber event = first; event < end; ++event) ASSERT_TRUE(is_masked(event)) << event;
+  }
+  for (EventNumber event = 0; event < decided_masks.size(); ++event)
+    ASSERT_EQ(is_masked(event), decided_masks[event]) << event;
+  finish_test();
+}
+
+// The run stops around the scheduled unmask, and the trigger or every node restarts.
+TEST_P(MaskScheduleRace, DropMaskWithScheduledEndAtStop) {
+  GetParam() % 2 == 0 ? start_hardware() : start_cluster({"trigger.rate=2kHz"});
+  std::mt19937_64 random(GetParam());
+  execute(Command::kMask);
+  execute(Command::kUnmask, get_seen_end() + 400 + random() % 800);
+  simulator.run_for(random() % 300 * 1ms);
+  execute_command(*cluster, {Command::kStop});
+  simulator.run_for(random() % 50 * 1ms);
+  if (GetParam() % 3 == 1) restart_node(kTriggerId, StopMode::kKill);
+  if (GetParam() % 3 == 2) restart_cluster(StopMode::kPowerLoss);
+  wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const size_t outcome_count = get_outcomes().size();
+  start_run(*cluster);
+  wait_for_events(500);
+  const std::vector<BlockOutcome> outcomes = get_outcomes();
+  for (const BlockOutcome& outcome : std::span(outcomes).subspan(outcome_count))
+    ASSERT_TRUE(outcome.missing.empty()) << outcome.first_event;
   finish_test();
 }
 

@@ -143,7 +143,9 @@ void RecoveryChecker::update_schedule(const SourceChange& change, bool is_automa
   const std::pair position(change.run, change.event);
   if (change.kind == SourceChange::kScheduledUnmask) {
     source.scheduled_end = std::min(source.scheduled_end.value_or(kOpenEnd), position);
-  } else if (change.kind == SourceChange::kUnmask && is_automatic_step) {
+  } else if (change.kind == SourceChange::kUnmask ||
+             (change.kind == SourceChange::kMask && !is_automatic_step &&
+              position <= source.scheduled_end)) {
     source.scheduled_end.reset();
   }
 }

@@ -965,6 +965,29 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheRe
   expect_end_of_stall(first_event);
 }
 
+// Expected failure: journal/bugs/attack-masks.md.
+TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyFilterWithoutStorageReachesTheReadout) {
+  stall_run_by_blocking_filters();
+  set_blocked(Role::kStorage, true, kFilter0);
+  cluster->get_network().unblock_link(kFilter0, kReadout1);
+  cluster->get_network().unblock_link(kReadout1, kFilter0);
+  const EventNumber first_event = get_status().readouts[1].status.resolved_below;
+  schedule_change(Command::kMask, first_event);
+  simulator.run_for(12s);
+  const EventNumber decided_below = cluster->get_run().decided_below;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decided_below, first_event), "decided_below");
+  execute_command(*cluster, {Command::kDrain, kFilter0});
+  // The checker counts the path of a drained filter as working.
+  cluster->get_checker().get_recovery().observe_source(1,
+                                                       {.duration = 5s, .has_failed_path = true});
+  wait_for("the backlog is decided",
+           [&] { return cluster->get_run().decided_below > first_event; });
+  execute_command(*cluster, {Command::kUndrain, kFilter0});
+  set_blocked(Role::kStorage, false, kFilter0);
+  set_blocked(Role::kFilter, false);
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {
   start_hardware({"fragments.required=false", "manager.auto_resync=false", kLargeBuffers});
   const EventNumber held_end = create_backlog();

@@ -340,7 +340,7 @@ talvik_plant_bug(receipt_gap roles/manager/storage/retention_commands.cpp
 # An operator's mask with a scheduled end does not count toward `max_masked`.
 talvik_plant_race_bug(uncounted_mask roles/manager/sources/source_recovery.cpp
   "masked_sources = ledger_.get_masked_sources(step.next_trigger)"
-  "masked_sources = ledger_.get_masked_sources(SourceMask::kOpen - 1)"
+  "masked_sources = list_due_unmasks(SourceMask::kOpen - 1).empty() ? ledger_.get_masked_sources(step.next_trigger) : IndexList{}"
   CountMaskWithDistantEndTowardMaxMasked "unjustified mask")
 # The hardware's vetoes count as paused although the run is not.
 talvik_plant_bug(paused_vetoes roles/trigger/accounting/pause_classifier.cpp
