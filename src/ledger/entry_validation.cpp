@@ -1,5 +1,7 @@
 #include "ledger/entry_validation.h"
 
+#include <utility>
+
 #include <fmt/core.h>
 
 namespace talvik {
@@ -89,6 +91,15 @@ class EntryValidator {
 
   void check_record(const TriggerProgress& progress) {
     require_open_run(progress.run);
+    const auto differs_only_in_checksum = [&](TriggerProgress pending) {
+      return std::exchange(pending.checksum, progress.checksum) != progress.checksum &&
+             encode(pending) == encode(progress);
+    };
+    if (!progress.extends(open_block_) &&
+        open_block_.get_end() == state_.pending_blocks.open.get_end() &&
+        std::ranges::any_of(state_.pending_blocks.list_blocks(), differs_only_in_checksum)) {
+      return;
+    }
     require(progress.extends(open_block_),
             "wrong luminosity block: the progress of luminosity_block={} does not continue the "
             "ledger's",

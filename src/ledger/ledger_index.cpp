@@ -374,7 +374,11 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
     details.checksums.resize(std::max<size_t>(details.checksums.size(), block + 1));
     details.checksums[block] = progress.checksum;
   }
-  if (!progress.ends_luminosity_block) return;
+  // A closed block is repeated when its checksum is revoked, and its vetoes count only once.
+  if (!progress.ends_luminosity_block ||
+      (!details.block_vetoes.empty() && details.block_vetoes.back().luminosity_block >= block)) {
+    return;
+  }
   details.start_delay = progress.corrections.start_delay;
   details.uncounted_time = progress.corrections.uncounted_time;
   details.start_paused_time = progress.corrections.start_paused_time;

@@ -25,6 +25,12 @@ std::vector<TriggerProgress> PendingLuminosityBlocks::list_blocks() const {
 }
 
 void PendingLuminosityBlocks::add_progress(const TriggerProgress& progress) {
+  if (progress.interval.luminosity_block < open.interval.luminosity_block) {
+    for (TriggerProgress& block : closed) {
+      if (block.get_end() == progress.get_end()) block.checksum = progress.checksum;
+    }
+    return;
+  }
   if (progress.ends_luminosity_block) closed.push_back(progress);
   open = progress.ends_luminosity_block ? progress.start_next_block() : progress;
 }

@@ -85,7 +85,8 @@ struct TriggerClaim {
   uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
   bool is_record_missing = false;     ///< The disk lacks the run, or its last committed block.
   RecordPosition committed_end;  ///< Of the TriggerProgress records that its record agrees with.
-  TALVIK_FIELDS(previous_incarnation, is_record_missing, committed_end)
+  bool is_software = false;      ///< It gives new stamps to lost triggers that no readout has.
+  TALVIK_FIELDS(previous_incarnation, is_record_missing, committed_end, is_software)
 };
 
 /// Trigger to the active manager, after each sync and in answer to each ManagerStatus.

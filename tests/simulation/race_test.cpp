@@ -214,6 +214,46 @@ TEST_P(Race, IgnoreUnsentTriggersOfReturnedDisk) {
       std::ranges::count(finish_test().trigger_restarts, true, &TriggerRestart::is_record_lost), 2);
 }
 
+// The generator's triggers are committed but never sent, and the next process gives them new
+// stamps.
+void replace_disk_with_unsent_triggers(Cluster& cluster) {
+  cluster.get_network().should_delay = [](const Message& message) {
+    return message.type == ManagerStatus::kType && message.receiver == kTriggerId;
+  };
+  cluster.get_simulator().run_for(200ms);
+  cluster.get_disk(kTriggerId).save_backup();
+  cluster.stop_node(kTriggerId, StopMode::kEmptyDisk);
+  cluster.get_network().should_delay = nullptr;
+  cluster.start_node(kTriggerId);
+}
+
+TEST_P(Race, IgnoreReplacedStampsInClosedBlockOfReturnedDisk) {
+  start_cluster({"trigger.luminosity_block=50ms"});
+  replace_disk_with_unsent_triggers(*cluster);
+  wait_for_events(100);
+  restart_node(kTriggerId, StopMode::kOldDisk);
+  wait_for_events(50);
+  finish_test();
+}
+
+TEST_P(Race, IgnoreReplacedStampsInOpenBlockOfReturnedDisk) {
+  start_cluster({"trigger.luminosity_block=10s"});
+  replace_disk_with_unsent_triggers(*cluster);
+  const EventNumber issued_end = get_records<TriggerReservation>().back().issued_end;
+  ASSERT_LT(get_seen_end(), issued_end);
+  // The ledger gets the claim, and no chunk of the empty disk.
+  cluster->get_network().should_delay = [](const Message& message) {
+    const auto status = message.decode_as<TriggerStatus>();
+    return status && !status->claim;
+  };
+  wait_for("the new stamps are sent", [&] { return get_seen_end() >= issued_end; });
+  cluster->stop_node(kTriggerId, StopMode::kOldDisk);
+  cluster->get_network().should_delay = nullptr;
+  cluster->start_node(kTriggerId);
+  wait_for_events(100);
+  finish_test();
+}
+
 TEST_P(Race, RecordTriggersBeyondCreditInLogOutage) {
   start_cluster(kOneSecondBuffers);
   const EventNumber first_event = get_seen_end();

@@ -40,7 +40,7 @@ struct StagedBatch {
   SegmentName get_segment_name() const { return {0, 0, segment_id}; }
 };
 
-/// The trigger record that a reader expects; see Ledger::find_trigger_origin. 0 means any.
+/// The trigger record that a reader expects; see TriggerIndex::origin. 0 means any.
 struct TriggerOrigin {
   uint64_t incarnation = 0;
   /// A node with the disk of another ledger refuses the request. Ledger checks a local directory.

@@ -521,7 +521,7 @@ void Trigger::send_status(Time now) {
     if (health_error_.empty()) status.device_error = driver->get_error();
   } else if (run_.is_read && !status.finished) {
     status.claim = {run_.previous_incarnation, run_.is_record_missing,
-                    run_.origin.pending_blocks.open.get_end()};
+                    run_.origin.pending_blocks.open.get_end(), device_.is_software()};
   } else if (!status.disk_error.empty() && manager_status.state == RunState::kRunning) {
     // No device is driven until the record is open, and the wait will be recorded as dead time.
     const Duration run_time = run_.previous_clock.get_run_time(now).value_or(get_start_time(now));

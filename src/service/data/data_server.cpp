@@ -252,20 +252,16 @@ class DataServer::Implementation {
   }
 
   void add_trigger_route() {
-    server_.Get(R"(/v1/runs/(\d+)/events/(\d+))",
-                [this](const Request& request, Response& response) {
-                  check_ledger_id(request, Role::kTrigger);
-                  set_json_body(response, run_query([&] { return query_own_record(request); }));
-                });
-  }
-
-  json query_own_record(const Request& request) const {
-    const RunNumber run = get_run(request);
-    if (!request.has_param("checksum"))
-      return query_trigger({Dataset{files_}, {run, get_origin(request)}}, get_event(request));
-    return query_trigger(*files_, run, get_event(request),
-                         parse_parameter<uint32_t>(request.get_param_value("block"), "block"),
-                         get_parameter(request, "checksum"));
+    server_.Get(
+        R"(/v1/runs/(\d+)/events/(\d+))", [this](const Request& request, Response& response) {
+          check_ledger_id(request, Role::kTrigger);
+          const auto block = parse_parameter<uint32_t>(request.get_param_value("block"), "block");
+          const uint64_t checksum = get_parameter(request, "checksum");
+          set_json_body(response, run_query([&] {
+                          return query_trigger(*files_, get_run(request), get_event(request), block,
+                                               checksum);
+                        }));
+        });
   }
 
   void add_file_routes() {

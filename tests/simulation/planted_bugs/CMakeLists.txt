@@ -79,7 +79,7 @@ talvik_plant_race_bug(stale_prescale_block roles/manager/menus/prescale_schedule
 # A restarted trigger continues the record of a disk that was replaced.
 talvik_plant_race_bug(ignored_checksum roles/trigger/record/record_recovery.cpp
   "chunk.previous_checksum == checksum" "true"
-  IgnoreUnsentTriggersOfReturnedDisk "wrong time|reused number")
+  IgnoreReplacedStampsInOpenBlockOfReturnedDisk "wrong time|unjustified loss")
 # The trigger reads the hardware's final count without waiting for the acknowledgement of STOP.
 talvik_plant_race_bug(unacknowledged_stop roles/trigger/device/hardware_driver.cpp
   "if (!read_device(conditions, was_enabled, now))"

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/checksum.h"
 #include "base/paths.h"
 #include "fixture.h"
 #include "http/client.h"
@@ -102,11 +103,21 @@ TEST_F(DataServerTest, answer_for_events_in_any_ledger_file) {
   servers_.clear();  // They copy trigger files into the directories that `write_files` removes.
   run_.write_files(directory_);
   for (const NodeId node : {kTriggerId, kStorage}) servers_.try_emplace(node, cluster_, node);
+  const auto trigger_files = open_node_directory(directory_ / "trigger-0", Role::kTrigger);
   const std::vector<EventNumber> kept = list_kept_events();
   for (EventNumber event = kFirstEvent; event < kFirstEvent + kEventCount; event += 13) {
     EXPECT_EQ(get_json(get_event_path(event))["outcome"],
               std::ranges::binary_search(kept, event) ? "accepted" : "rejected");
-    const json trigger = get_json(get_event_path(event), kTriggerId);
+    const auto block = static_cast<uint32_t>((event - kFirstEvent) / 100);
+    const uint64_t checksum =
+        compute_crc64(trigger_files->read_trigger_record(1, block, {}).value());
+    const auto get_trigger_path = [&](uint64_t expected) {
+      return fmt::format("/v1/runs/1/events/{}?block={}&checksum={}", event, block, expected);
+    };
+    EXPECT_EQ(send_http_request(cluster_, kTriggerId, get_event_path(event), 60s)->status, 400);
+    EXPECT_EQ(send_http_request(cluster_, kTriggerId, get_trigger_path(~checksum), 60s)->status,
+              404);
+    const json trigger = get_json(get_trigger_path(checksum), kTriggerId);
     EXPECT_DOUBLE_EQ(trigger["time_s"], (event - kFirstEvent) / 1e3);
     EXPECT_EQ(trigger["luminosity_block"], (event - kFirstEvent) / 100);
   }

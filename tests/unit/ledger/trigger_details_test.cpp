@@ -31,6 +31,35 @@ TEST(TriggerDetails, keep_the_vetoes_of_each_block_in_the_run_summary) {
   EXPECT_TRUE(is_summary_of(summary, received.get_run(1)));
 }
 
+TEST(TriggerDetails, change_only_the_checksum_of_a_repeated_block) {
+  LedgerEntry entry{.records = {RunStart{.run = 1}}};
+  LedgerEntry revocation;
+  for (const uint32_t block : {0, 1, 2}) {
+    TriggerProgress progress{.run = 1,
+                             .interval = {block},
+                             .uncertainty = {.vetoed_count = block == 0 ? 7U : 0U},
+                             .ends_luminosity_block = true,
+                             .corrections = {.type_dead_times = {{4, block == 0 ? 1s : 3s}}},
+                             .checksum = 10 + block};
+    entry.records.emplace_back(progress);
+    progress.checksum = 99;
+    revocation.records.emplace_back(progress);
+  }
+  LedgerIndexBuilder builder;
+  LedgerState ledger;
+  builder.add_entry(entry, {1});
+  ledger.apply_entry(entry, {1});
+  TriggerDetails expected_details = builder.get_index().get_run(1).trigger_details;
+  expected_details.checksums = {99, 99, 99};
+  PendingLuminosityBlocks expected_blocks = ledger.pending_blocks;
+  for (TriggerProgress& block : expected_blocks.closed) block.checksum = 99;
+
+  builder.add_entry(revocation, {2});
+  ledger.apply_entry(revocation, {2});
+  EXPECT_EQ(encode(builder.get_index().get_run(1).trigger_details), encode(expected_details));
+  EXPECT_EQ(encode(ledger.pending_blocks), encode(expected_blocks));
+}
+
 TEST(StateChanges, begin_the_pause_of_an_earlier_release_at_the_last_progress) {
   LedgerState ledger;
   ledger.apply_entry({.version = 4,

@@ -101,6 +101,9 @@ TEST_F(EntryValidationTest, resign_instead_of_committing_an_invalid_entry) {
       {"reused number", {TriggerReservation{1, 8, 15, 15}}},
       {"wrong luminosity block", {LuminosityBlock{1, first_block_}}},
       {"wrong luminosity block", {TriggerProgress{1, {1, 1s, 3s, 10, 19}}}},
+      {"wrong luminosity block", {TriggerProgress{1, {1, 1s, 2s, 10, 20}}}},
+      {"wrong luminosity block",
+       {TriggerProgress{.run = 1, .interval = {1, 1s, 2s, 10, 20, 1}, .checksum = 5}}},
       {"wrong boundary", {PrescaleChange{1, 1, {{0, 2}}}}},
       {"wrong boundary", {PrescaleStart{1, 10}}}};
   for (const auto& [expected, records] : cases) {

@@ -150,6 +150,18 @@ TEST_F(RecorderTest, keep_the_committed_chunks_around_a_damaged_one) {
   }
 }
 
+TEST_F(RecorderTest, keep_the_chunks_before_a_damaged_last_committed_one) {
+  open_run();
+  write_chunks(0, 3);
+  commit_chunks();
+  damage_chunk(2);
+  const RecoveredRecord record = open_run();
+  EXPECT_EQ(count_times(record), 4);
+  EXPECT_TRUE(record.is_missing);  // Another copy of the disk may have the committed checksum.
+  write_chunks(3, 4);
+  EXPECT_EQ(count_times(open_run()), 6);
+}
+
 TEST_F(RecorderTest, leave_a_committed_block_unchanged) {
   for (const uint32_t decided_block_count : {0, 1}) {
     disk = {};
@@ -262,6 +274,12 @@ TEST_F(RecorderTest, continue_the_record_of_an_earlier_release) {
   EXPECT_EQ(count_times(open_run()), 6);
   commit_chunks();
   EXPECT_EQ(count_times(open_run()), 6);
+}
+
+TEST_F(RecorderTest, continue_a_released_record_after_a_process_that_wrote_no_chunk) {
+  write_released_run({4, 5});
+  open_run();
+  EXPECT_EQ(count_times(open_run()), 4);
 }
 
 TEST_F(RecorderTest, adopt_no_superseded_record_of_an_earlier_release) {

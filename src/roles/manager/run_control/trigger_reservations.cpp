@@ -45,6 +45,16 @@ void collect_luminosity_blocks(const LedgerState& ledger, std::vector<LedgerReco
   }
 }
 
+// The lost files may return, but their triggers that were never sent get other stamps. No file has
+// the checksum `incarnation`. A decided event shows that all earlier triggers were sent.
+void revoke_checksums(const LedgerState& ledger, uint64_t incarnation,
+                      std::vector<LedgerRecord>& records) {
+  for (TriggerProgress& block : ledger.pending_blocks.list_blocks()) {
+    block.checksum = incarnation;
+    if (block.interval.end_event > ledger.get_decided_end()) records.emplace_back(block);
+  }
+}
+
 }  // namespace
 
 bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigger,
@@ -67,6 +77,8 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
     records.emplace_back(
         declare_loss(ledger.run, {recorded_end, std::max(recorded_end, previous.issued_end)}));
   }
+  if (claim->is_record_missing && claim->is_software)
+    revoke_checksums(ledger, trigger.incarnation, records);
   const std::span progress = find_new_progress(ledger, trigger);
   records.insert(records.end(), progress.begin(), progress.end());
   const EventNumber issued_end = get_issued_end(ledger, progress);

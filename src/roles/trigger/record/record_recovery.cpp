@@ -83,8 +83,9 @@ class RunFiles {
   /// True if the file with `chunks` is of the history in which `progress` was committed.
   bool is_committed(std::span<const TriggerChunk> chunks, const TriggerProgress& progress) const {
     const auto matches = [&](const TriggerChunk& chunk) {
-      return progress.checksum != 0 ? has_checksum(chunk, progress.checksum)
-                                    : chunk.record_id == origin_.get_record_id();
+      return progress.checksum != 0
+                 ? has_checksum(chunk, progress.checksum)
+                 : chunk.record_id >> 32 == origin_.get_record_id(0) >> 32 && chunk.record_id != 0;
     };
     return std::ranges::any_of(chunks, matches) ||
            (progress.checksum == 0 && is_valid_released_file(chunks));
@@ -147,11 +148,21 @@ RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& orig
   if (open_block > 0) previous_chunks = files.read_chunks(open_block - 1);
   if (!files.is_committed(previous_chunks, open)) previous_chunks.clear();
   std::vector<TriggerChunk> open_chunks = files.read_chunks(open_block);
-  const bool is_continued = !previous_chunks.empty() || files.is_committed(open_chunks, open);
+  const bool is_committed = !previous_chunks.empty() || files.is_committed(open_chunks, open);
+  // The last committed chunks may be damaged. What the reservation's holder wrote is still valid.
+  const bool is_continued =
+      is_committed ||
+      (origin.previous_incarnation != 0 &&
+       std::ranges::count(open_chunks, origin.get_record_id(origin.previous_incarnation),
+                          &TriggerChunk::record_id) > 0);
+  // After this process has claimed the run, a released lineage no longer confirms the file.
+  if (is_committed && open.checksum == 0 && !open_chunks.empty() &&
+      std::ranges::none_of(open_chunks, &TriggerChunk::record_id))
+    open_chunks.front().record_id = origin.get_record_id(0);
   const bool is_unused = had_directory && files.count_blocks() == (files.has_block(0) ? 1 : 0) &&
                          open_chunks.empty() && open_block == 0 &&
                          open.get_end() == get_start_position(open.interval);
-  record.is_missing = !is_continued && !is_unused;
+  record.is_missing = !is_committed && !is_unused;
   if (origin.pending_blocks.closed.empty()) record.chunks = std::move(previous_chunks);
   // A history begins on a disk with rename_superseded_files, so all later files belong to it.
   if (is_continued && files.has_block(open_block)) {

@@ -15,8 +15,10 @@ struct RecordOrigin {
   uint64_t incarnation = 0;
   uint64_t run_id = 0;  ///< Differs between runs with one number. 0 if the ledger has none.
 
-  /// See TriggerChunk::record_id.
-  uint64_t get_record_id() const { return run_id != 0 ? run_id : run; }
+  /// The TriggerChunk::record_id of the process `writer`: 32 bits of the run, and 32 of `writer`.
+  uint64_t get_record_id(uint64_t writer) const {
+    return (run_id != 0 ? run_id : run) << 32 | static_cast<uint32_t>(writer);
+  }
 };
 
 /// Where the next chunk is written.

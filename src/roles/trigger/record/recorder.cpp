@@ -67,7 +67,7 @@ struct Recorder::Files {
     }
     if (end.replacement) file->write(0, *end.replacement);
     Bytes record;
-    chunk.record_id = origin.get_record_id();
+    chunk.record_id = origin.get_record_id(origin.incarnation);
     chunk.previous_checksum = end.previous_checksum;
     chunk.checksum = append_trigger_chunk(record, chunk, end.file_checksum);
     file->write(end.file_size, record);
