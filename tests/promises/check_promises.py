@@ -4,8 +4,8 @@
 A profile is a schedule of profiles.py or chaos.py and any features of features.py, joined by "+".
 Round i uses the seed --seed + i and the profiles in rotation. Each round runs in its own network
 namespace, so its client can reach no other cluster. Needs Python 3.11, cc, unshare, ip and nft;
-the schedules of chaos.py also need root and setpriv. The profiles "clean", "quiet" and
-"clean+hardware+prescales+transfer" also check that each mutation of mutations.py is detected.
+the schedules of chaos.py and operator_errors.py also need root and setpriv. The profiles that
+mutations.py names also check that each of their mutations is detected.
 The exit status is 0 if no promise is violated, 1 if one is, and 2 if a round could not be checked.
 """
 

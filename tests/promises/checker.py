@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 from client import FINAL_OUTCOMES
+from declaration_checks import DECLARATION_CHECKS
 from feature_checks import FEATURE_CHECKS
 from history_checks import HISTORY_CHECKS, has_unmeasured_start
 from workload import DESYNCHRONIZED_SOURCE, PATHS, RATE_HZ, SOURCE_TIMEOUT_S
@@ -416,10 +417,7 @@ class Checker:
         if source == DESYNCHRONIZED_SOURCE and row and row.lag and reason in (LOST, DESYNCHRONIZED):
             return "lagging_counter"
         if reason == DESYNCHRONIZED and row and row.lag and key not in self.record.trigger_record:
-            self.add_violation(
-                "O5 known_101", f"{key} has no trigger record, and lists healthy source {source}"
-            )
-            return "lost_record_without_majority"
+            return "lost_record_and_unequal_stamps"  # check_raw_fragments requires the fragment.
         if reason == DESYNCHRONIZED:
             return None
         fault = self.oracle.get_fragment_fault(
@@ -711,7 +709,7 @@ class Checker:
         self.check_dead_time()
         self.check_wall_time()
         self.check_latency()
-        for check_feature in FEATURE_CHECKS + HISTORY_CHECKS:
+        for check_feature in FEATURE_CHECKS + HISTORY_CHECKS + DECLARATION_CHECKS:
             check_feature(self)
         for (run, event), outcome in self.outcomes.items():
             successor = self.outcomes.get((run, event + 1), outcome)

@@ -316,6 +316,68 @@ def understate_quantile(record):
     record.report["runs"][0]["latency_ms"]["p99"] *= 0.99
 
 
+def clear_count_flags(record):
+    for item in find_items(record, "progress"):
+        item.count_flags = 0
+
+
+def set_count_flags(record):
+    find_items(record, "progress")[-1].count_flags = 1
+
+
+def drop_raw_batches(record):
+    for entry in record.entries:
+        entry.records = [item for item in entry.records if item.kind != "raw_batch"]
+
+
+def remove_raw_copy(record):
+    record.raw_locations[find_items(record, "raw_batch")[0].hash] = {"data/storage-0"}
+
+
+def change_raw_payload(record):
+    fragments = record.raw_batches[find_items(record, "raw_batch")[0].hash]
+    fragments[0] = fragments[0]._replace(payload=b"other")
+
+
+def add_unmeasured_time(record):
+    find_items(record, "luminosity")[0].dead_times.append((25, 65535, 1))
+
+
+def return_replaced_disk(record):
+    item = find_items(record, "node_disk")[0]
+    record.entries[-1].records += [SimpleNamespace(**vars(item) | {"disk_id": 1}), item]
+
+
+def damage_trigger_file(record):
+    record.trigger_files[min(record.trigger_files)] = False
+
+
+def change_menu_without_command(record):
+    item = find_items(record, "menu")[0]
+    record.entries[-1].records.append(SimpleNamespace(**vars(item) | {"settings_hash": 1}))
+
+
+def append_mask_changes(record, *changes):
+    run = find_items(record, "start")[-1]
+    for entry, (change, index) in zip(record.entries[-len(changes):], changes):
+        fields = {"run": run.run, "source": 5, "change": change, "event": run.first_event + index}
+        entry.records.append(SimpleNamespace(kind="source", **fields))
+
+
+def extend_mask_backwards(record):
+    append_mask_changes(record, (3, 20), (3, 10))
+
+
+def unmask_fired_event(record):
+    append_mask_changes(record, (3, 10), (4, 20))
+
+
+RAW_MUTATIONS = {
+    clear_count_flags: "N1 absent_lower_bound",
+    drop_raw_batches: "N2 raw_beyond_count",
+    remove_raw_copy: "N3 raw_copies",
+    change_raw_payload: "N3 raw_bytes",
+}
 HISTORY_MUTATIONS = {
     change_recorded_fraction: "T5 recorded_fraction",
     understate_quantile: "O13 quantile",
@@ -357,6 +419,13 @@ FEATURE_MUTATIONS = {
     prune_before_transfer: "R6 prune_order",
 }
 CORE_MUTATIONS = {
+    set_count_flags: "N1 false_count_flag",
+    add_unmeasured_time: "T18 unmeasured_cause",
+    return_replaced_disk: "K1 replaced_disk",
+    damage_trigger_file: "K3 trigger_checksum",
+    change_menu_without_command: "M12 menu_command",
+    extend_mask_backwards: "O8 mask_moved",
+    unmask_fired_event: "O8 unmask_of_fired_event",
     swap_products: "M1 products",
     change_trigger_time: "T7 trigger_record",
     retire_holder: "U7 membership",
@@ -377,6 +446,7 @@ CORE_MUTATIONS = {
 MUTATIONS = {
     "clean": CORE_MUTATIONS,
     "quiet": HISTORY_MUTATIONS,
+    "raw_tails+hardware": RAW_MUTATIONS,
     "clean+hardware+prescales+transfer": FEATURE_MUTATIONS,
 }
 

@@ -11,6 +11,7 @@ import time
 from chaos import CHAOS_SCHEDULES
 from cluster import BINARY, Cluster, list_children, send_signal
 from features import FEATURES
+from operator_errors import OPERATOR_SCHEDULES
 from workload import (
     INITIAL_PRESCALES,
     PATH_STREAMS,
@@ -604,6 +605,27 @@ def run_hardware_faults(state):
     state.finish_run()
 
 
+def run_raw_tails(state):
+    """In each run, the hardware loses power after its link has failed and one front end has missed
+    a trigger, so the last fragments enter no event. Needs +hardware."""
+    state.has_front_ends = True
+    state.start_cluster()
+    for _ in range(4):
+        state.client.wait_until(lambda status: status["rejected"] > 500, 10)
+        state.record_fault("link_down", "hardware")
+        for signal_number in (signal.SIGUSR2, signal.SIGUSR1, signal.SIGPWR, signal.SIGUSR2):
+            state.hardware.send_signal(signal_number)
+            time.sleep(state.random.uniform(0.03, 0.15))
+        state.record_fault("power_loss", "hardware")
+        for _ in range(3):
+            state.inject_fault(("trigger", "manager", "filter", "storage", "etcd"))
+            time.sleep(state.random.uniform(0, 1.5))
+        state.join_threads()
+        state.client.wait_until(lambda status: status["state"] == "stopped", 20)
+        state.restart_run()
+    state.finish_run()
+
+
 def draw_fault_table(state, at_s, replaceable_nodes):
     generator = state.random
     table = {"at": f"{at_s:.3f}s", "for": f"{generator.choice([0.12, 0.4, 1.2, 1.2, 3.0])}s"}
@@ -719,11 +741,13 @@ def run_straggler(state):
 
 SCHEDULES = {
     **CHAOS_SCHEDULES,
+    **OPERATOR_SCHEDULES,
     "clean": run_clean,
     "signals": run_signals,
     "fault_tables": run_fault_tables,
     "all_disks": run_all_disks,
     "hardware_faults": run_hardware_faults,
+    "raw_tails": run_raw_tails,
     "lost_trigger_disk": run_lost_trigger_disk,
     "stale_nodes": run_stale_nodes,
     "prune": run_prune,
@@ -780,4 +804,8 @@ DEFAULT_PROFILES = [
     "suspended_cluster",
     "storage_repair",
     "duplicate_filter",
+    "unmounts+transfer",
+    "edited_menu",
+    "raw_tails+hardware",
+    "raw_tails+hardware+transfer",
 ]

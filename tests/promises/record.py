@@ -7,6 +7,7 @@ from collections import defaultdict, namedtuple
 from types import SimpleNamespace
 
 import formats
+from raw_fragments import load_raw_batches
 from workload import PATHS
 
 SelectionCall = namedtuple(
@@ -84,26 +85,29 @@ def load_stored_events(oracle, directory):
 
 
 def load_trigger_record(oracle, directory, entries):
-    """Maps an event key to its recorded (time, type), from the files that have a committed
-    checksum."""
+    """Returns two maps: from an event key to its (time, type) in a file that has a committed
+    checksum, and from each file's path to whether it has that checksum."""
     items = (item for entry in entries for item in entry.records)
     checksums = {
         (item.run, item.index): item.checksum
         for item in items
         if item.kind == "progress"
     }
-    triggers = {}
+    triggers, files = {}, {}
     for run_directory in [
         *directory.glob("tier0/*/records/trigger-0/run-*"),
         *directory.glob("data/trigger-0/run-*"),
+        *directory.glob("data/storage-*/triggers/run-*"),
     ]:
         for path in run_directory.glob("block-*.tvt"):
             data = path.read_bytes()
             checksum = checksums.get((int(run_directory.name[4:]), int(path.stem[6:])))
-            if formats.has_checksum(oracle, data, checksum):
+            name = str(path.relative_to(directory))
+            files[name] = formats.has_checksum(oracle, data, checksum)
+            if files[name]:
                 for key, time, trigger_type in formats.read_trigger_file(oracle, data):
                     triggers[key] = time, trigger_type
-    return triggers
+    return triggers, files
 
 
 def load_destination(oracle, record, destination):
@@ -168,7 +172,10 @@ def load_record(directory, library_directory):
         for _, rows in read_logs(directory, "hardware", "<QqqqQIBBBB")
         for row in rows
     ]
-    record.trigger_record = load_trigger_record(oracle, directory, record.entries)
+    record.trigger_record, record.trigger_files = load_trigger_record(
+        oracle, directory, record.entries
+    )
+    load_raw_batches(oracle, record, directory)
     load_destination(oracle, record, directory / "tier0")
     record.error_exits = re.findall(
         r"\w+:\d+ exited with status [1-9].*", (directory / "launcher.log").read_text()
