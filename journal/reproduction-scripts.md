@@ -28,7 +28,12 @@ it has since got twice the trials and the script's delay. All cases pass on two 
 - To make an etcd member lag, I dropped its packets and killed its peers. Its log still had the last commit, probably because their closed sockets went on retransmitting. The test now kills that member.
 - Four managers that each lived for under 0.1 s raised no `frequent_failover`. The script's managers lived for seconds, and so do the test's. That is a [lead](leads.md).
 
-**Deleted guesses.** 48 scripts tested a guess that a rule has since replaced: the vote on fragments, the recorded mounts, or the detection of edits.
+**A second reading.** A model that wrote neither the product nor this table checked by program that each named test exists; all do. It then compared the verdicts
+of the 43 scripts with unit tests, and of 50 further rows, most about lost data, with the tests' bodies. It read no fixtures, and did not compare the other rows.
+Seven scripts had weaker tests and are now ported, in addition to the 91. Three tests asserted one node's answer instead of the cluster's, one simulated the other
+transfers, and three ran no deletion. The ports pass, and were not run on a build with their bugs. 5 further rows about trigger and storage disks named the etcd test of the same name.
+
+**Deleted guesses.** 45 scripts tested a guess that a rule has since replaced: the vote on fragments, the recorded mounts, or the detection of edits.
 Their rows name the rule's tests for that fault, which mostly expect another result than the script did.
 
 `git show 35c09291:tests/reproductions/SCRIPT.py` gives a script, and `SCRIPT.md` its promise, figures and cause. The entries of [bugs/](bugs/) still use these names.
@@ -40,6 +45,8 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 |---|---|---|
 | `analysis/retired_filters_outvote_edit` | A retired `talvik node filter` goes on deciding events, and outvotes an edited selection | regressions/selection/test_filter_membership.py: `test_give_no_event_to_a_retired_filter_that_still_runs` |
 | `analysis/returning_destination_blocks_retirement` | Blocks that a destination missed in the middle of a run stop all retirements, despite `--new-destination` | regressions/transfer/test_retirement_with_gaps.py: `test_retire_after_a_destination_has_missed_blocks` |
+| `archives/concurrent_retirement_reports_ledger_loss` | A transfer reports a lost ledger file when another instance has retired its run | regressions/transfer/test_concurrent_transfers.py: `test_report_no_error_while_other_instances_retire_the_runs` |
+| `archives/foreign_disk_under_running_trigger` | A running trigger node serves and deletes the disk of another cluster | regressions/storage/test_unmounted_disks.py: `test_neither_serve_nor_delete_the_trigger_disk_of_another_cluster` |
 | `archives/mask_before_first_event_splits_good_blocks` | A mask before a run's first event gives the cluster and a destination different good blocks | regressions/readers/test_run_reports.py: `test_list_the_same_good_blocks_after_a_mask_before_the_first_event` |
 | `archives/unknown_group_gives_empty_good_blocks` | `good-blocks` on a destination prints an empty list for an unknown source group | regressions/readers/test_run_reports.py: `test_refuse_an_unknown_group_at_a_destination` |
 | `backlogs/undrain_is_undone_after_failover` | An undrain of an unreachable, failing filter is undone if the manager changes before it reconnects | regressions/selection/test_filter_membership.py: `test_keep_an_undrain_when_the_filter_reconnects` |
@@ -60,9 +67,11 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `control/refused_command_takes_effect` | A command that `ctl` reported as refused takes effect later | regressions/control/test_command_refusals.py: `test_apply_no_delayed_attempt_of_a_refused_command` |
 | `control/resumed_manager_denies_run` | A manager that resumes from a pause says that a decided event's run does not exist | regressions/control/test_replaced_managers.py: `test_mark_the_old_answers_of_a_resumed_manager` |
 | `control/stop_trusts_stale_manager` | `ctl stop` reports success, with the previous run's counts, while the run is still draining | regressions/control/test_replaced_managers.py: `test_report_no_stop_from_the_status_of_an_earlier_run` |
+| `copiers/full_disks_clear_data_loss` | Full disks end `data_loss`, and the lost events are reported as having one copy | regressions/storage/test_known_damage.py: `test_keep_the_loss_alarm_when_the_disks_fill` |
 | `copiers/run_list_omits_readable_run` | `good-blocks` omits a run that another storage node can read | regressions/control/test_queries_in_outages.py: `test_list_a_run_that_only_a_lagging_archive_has` |
 | `core/all_masked_blames_buffers` | With every source masked, a run starts, never fires, and its dead time is charged to full buffers | regressions/sources/test_source_masks.py: `test_refuse_a_run_with_every_source_masked` |
 | `core/clock_step_hides_transfer_backlog` | After a step back of the wall clock, the transfer backlog has the age 0 and no alarm, also in later runs | regressions/control/test_alarm_conditions.py: `test_age_the_backlog_after_the_wall_clock_steps_back` |
+| `core/damaged_ledger_file_names_old_holder` | One flipped bit in one node's ledger file makes the event query name a dead node as a holder | regressions/storage/test_known_damage.py: `test_name_the_new_holders_although_a_ledger_file_is_damaged` |
 | `core/dead_front_end_discards_backlog` | A front end that fails costs the whole backlog, although its healthy readout holds those fragments | regressions/sources/test_source_masks.py: `test_keep_the_backlog_of_a_readout_whose_front_end_has_failed` |
 | `core/mask_before_run_ignores_from_event` | `ctl mask --from-event N` before a run is confirmed "from event N", but masks the run from its first event | regressions/sources/test_source_masks.py: `test_refuse_a_mask_from_a_later_event_between_runs` |
 | `crashes/large_menu_disconnects_filters` | A `configure` command with an oversized menu makes every filter drop its manager, during a run | regressions/selection/test_large_menus.py: `test_refuse_an_oversized_menu_without_closing_a_connection` |
@@ -74,6 +83,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `detector/live_time_outside_uncertainty` | At a low trigger rate, a block's true live time lies outside its recorded uncertainty | regressions/trigger/test_time_in_outages.py: `test_cover_the_true_live_time_by_each_block_uncertainty` |
 | `detector/pause_ignored_after_hang` | The generator fires through a committed pause if the trigger node hangs meanwhile | regressions/trigger/test_time_in_outages.py: `test_count_each_pause_during_a_hang_of_the_generator`; simulation/dead_time_race_test.cpp: `AgreeWithClientClockAndHardwareLog` |
 | `disks/hung_retired_disk_blocks_launcher` | Retiring a node whose disk hangs blocks the launcher, which then restarts no node and ignores `talvik down` | regressions/deploy/test_failed_host_disks.py: `test_restart_a_filter_while_the_disk_of_a_retired_node_hangs` |
+| `disks/settled_despite_known_damage` | `settled` is true, without `single_copy`, while the scrub knows of a damaged copy that it cannot repair | regressions/storage/test_known_damage.py: `test_report_a_damaged_copy_that_a_full_disk_cannot_repair` |
 | `disks/silent_retired_node_stores_zero_bytes` | After a change of manager, a retired node that has not reported "stores 0 bytes | regressions/storage/test_storage_recovery.py: `test_show_no_zero_bytes_for_a_silent_retired_node` |
 | `disks/slow_disk_is_declared_down` | A slow disk that completes every operation is declared down, and flaps | regressions/storage/test_storage_recovery.py: `test_keep_a_node_up_whose_syncs_are_slow` |
 | `domains/lost_trigger_times_block_retirement` | Trigger times that were lost earlier block the retirement of a node with a failed disk (c9f8ba2a) | regressions/storage/test_storage_recovery.py: `test_retire_a_failed_disk_although_earlier_trigger_times_are_lost` |
@@ -106,6 +116,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `probes/host_name_prevents_exit_probe` | The exit probe is never sent to a readout whose host is configured by name | regressions/trigger/test_trigger_disks.py: `test_keep_healthy_sources_if_the_generator_loses_its_disk_and_a_readout` |
 | `pruning/late_disks_confirm_loss` | `--allow-lost-events` believes nodes that started before their disks were mounted | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
 | `pruning/unlisted_mount_confirms_loss` | `--allow-lost-events` believes nodes that started before an unlisted mount | regressions/storage/test_absent_disks.py: `test_give_up_no_event_whose_holders_lack_their_disks` |
+| `pruning/unmounted_disks_confirm_loss` | `--allow-lost-events --prune` deletes intact events of disks that are unmounted under their nodes | regressions/storage/test_unmounted_disks.py: `test_give_up_no_event_whose_holders_are_unmounted` |
 | `records/waiting_triggers_stall_masked_source` | A mask from the next trigger does not end the wait while triggers wait in the generator | regressions/sources/test_source_masks.py: `test_end_a_stall_by_a_mask_that_follows_the_waiting_triggers` |
 | `reports/alarm_log_omits_node` | `talvik log` never names a node that fails while the same alarm is open for a lower index | regressions/control/test_alarm_conditions.py: `test_log_a_node_that_fails_while_its_alarm_is_open` |
 | `reports/console_dialog_run` | Six of the console's dialogs do not show the run, and a stale page can still confirm a command | regressions/control/test_console_safety.py: `test_name_the_run_in_each_dialog_and_disable_all_commands_of_a_stale_page` |
@@ -120,6 +131,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `reports/shared_disk_filling` | `disk_filling` does not rise at 3% free if other data fills the disk | regressions/control/test_alarm_conditions.py: `test_warn_of_a_disk_that_other_files_have_filled` |
 | `reports/trigger_outage_dead_time` | While the trigger node is down, the status, the plot and the metrics report 0% dead time | regressions/control/test_alarm_conditions.py: `test_show_an_outage_of_the_trigger_node_as_dead_time` |
 | `requests/damaged_ledger_file_deletes_staged_events` | One flipped bit in a ledger file makes a restarted node delete committed events in `staging/` | regressions/storage/test_storage_recovery.py: `test_keep_staged_events_whose_outcomes_are_in_a_damaged_ledger_file` |
+| `retirement/retirement_trusts_unmounted_disk` | Retirement takes an unmounted disk for proof of loss, and deletes the only trigger file (rest of 5.5) | regressions/storage/test_unmounted_disks.py: `test_retire_no_run_without_the_trigger_file_of_an_unmounted_disk` |
 | `revocations/class_override_resets_configured_fractions` | `replay --set fragments.class.N...` resets the configured fractions of the other classes | regressions/selection/test_menu_changes.py: `test_replay_with_the_configured_fractions_of_other_event_classes` |
 | `scale/large_batch_is_never_repaired` | A batch that needs longer than 2 s + size / 5 MB/s to cross the link is never restored | regressions/storage/test_storage_recovery.py: `test_repair_a_batch_that_takes_seconds_on_its_link` |
 | `scale/oversized_report_stops_farm` | A filter's report outgrows the 4 MiB frame limit, and the whole farm stops for good | regressions/selection/test_large_menus.py: `test_drain_a_backlog_of_events_that_fire_many_paths` |
@@ -373,7 +385,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `analysis/old_empty_blocks_are_good_under_mask` | A destination of an earlier release lists masked blocks before the first event as good | unit/audit/transfer_test.cpp: `judge_an_empty_block_of_version_2_by_the_records_or_as_unknown` |
 | `analysis/one_host_directory_hides_run` | `transfer --data` exits with 0 without a whole run, if two storage nodes have no directory there | unit/audit/transfer_test.cpp: `count_the_storage_nodes_that_have_no_directory` |
 | `analysis/running_follower_prunes_behind_gap` | A running follower goes on pruning to a destination that lacks pruned blocks | unit/audit/transfer_test.cpp: `stop_pruning_when_another_process_prunes_a_block_that_the_destination_lacks` |
-| `archives/concurrent_retirement_reports_ledger_loss` | A transfer reports a lost ledger file when another instance has retired its run | unit/audit/transfer_test.cpp: `report_no_error_for_a_run_that_another_process_retires`, `report_no_failed_job_of_a_run_that_another_process_retires` |
 | `archives/early_pass_excuses_absent_blocks` | After an early pass, `--allow-removed-files` excuses blocks that a destination never had | unit/audit/transfer_test.cpp: `excuse_no_block_that_was_pruned_elsewhere_after_the_claim` |
 | `archives/shared_receipt_disables_new_destination_check` | After one pruning pass to two destinations, `--prune` continues the run at the later one alone | unit/audit/transfer_test.cpp: `take_no_receipt_or_earlier_acceptance_for_the_pruned_blocks` |
 | `clients/absent_latency_reads_as_zero` | The report gives a latency of 0 ms where there is no event | unit/audit/report_test.cpp: `give_no_latency_without_an_event` |
@@ -381,12 +392,9 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `clients/summary_mislabels_latency_limit` | The text summary says "0 over 250 ms" when every event took over 400 ms | unit/audit/report_test.cpp: `name_the_latency_limit_of_the_run` |
 | `completions/accepted_gap_hides_loss_elsewhere` | A gap that was accepted at a new backup excuses a later loss at the other destination | unit/audit/transfer_test.cpp: `take_no_accepted_gap_for_a_copy_of_the_block` |
 | `connectors/iterator_stuck_at_lost_ledger_file` | With one lost ledger file, an iterator never ends, and withholds intact events before that file | unit/audit/reader_test.cpp: `report_lost_ledger_file_and_continue` |
-| `copiers/full_disks_clear_data_loss` | Full disks end `data_loss`, and the lost events are reported as having one copy | unit/storage/disk_fault_test.cpp: `change_loss_on_full_disks_only_by_the_answers_of_peers` |
-| `core/damaged_ledger_file_names_old_holder` | One flipped bit in one node's ledger file makes the event query name a dead node as a holder | unit/audit/data_server_test.cpp: `name_no_holder_from_partly_damaged_ledger_file` |
 | `crashes/audit_during_prune_reports_loss` | The audit of a settled run reports hundreds of lost copies while `transfer --follow --prune` runs | unit/audit/reader_test.cpp: `exempt_batches_that_are_pruned_during_the_audit`, `accept_a_prune_that_a_second_node_archives_during_the_audit` |
 | `destinations/old_completion_hides_gap` | A `complete.json` of 96d4b4e hides a gap, which stops all retirements despite `--new-destination` | unit/audit/transfer_test.cpp: `find_a_gap_despite_the_completion_file_of_an_earlier_release` |
 | `destinations/old_summary_hides_initial_mask` | With a run summary of 96d4b4e, masked blocks before the first event are listed as good | unit/audit/transfer_test.cpp: `find_an_initial_mask_despite_a_run_summary_of_version_2`; unit/storage/retention_test.cpp: `replace_summary_that_lacks_the_outages_before_the_first_event` |
-| `disks/settled_despite_known_damage` | `settled` is true, without `single_copy`, while the scrub knows of a damaged copy that it cannot repair | unit/storage/disk_fault_test.cpp: `count_damage_that_the_scrub_cannot_rewrite_as_missing` |
 | `disks/unmounted_disk_keeps_status_healthy` | A failed disk that is unmounted makes the status healthy, and the documented replacement loses events | unit/storage/disk_fault_test.cpp: `report_failure_and_write_nothing_while_the_label_is_absent`, `check_all_copies_when_a_failed_disk_returns` |
 | `followers/absent_run_passes_as_removed` | `--run N --allow-removed-files` exits with 0 for a destination that never had a block of the run | unit/audit/transfer_test.cpp: `excuse_no_block_that_the_destination_never_had` |
 | `followers/bad_read_deletes_staged_batch` | One wrong read at a start makes a storage node erase a committed batch in `staging/` | unit/storage/disk_fault_test.cpp: `restore_last_copy_from_staging_file_after_a_wrong_read`, `quarantine_no_staging_file_for_a_torn_write` |
@@ -417,7 +425,6 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | Script | The bug | Test, under `tests/` |
 |---|---|---|
 | `analysis/retired_filters_restore_old_menu` | Retired filters that still run form a majority, and a stale manager reverts an edited selection | cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
-| `archives/foreign_disk_under_running_trigger` | A running trigger node serves and deletes the disk of another cluster | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `automasks/stale_standby_drops_prescale` | A stale standby replaces the menu after the filters alone have got another plug-in directory | cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`; unit/manager/menu_controller_test.cpp: `keep_menu_and_prescales_under_a_manager_with_another_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `connectors/prescale_lost_after_edited_restart` | A confirmed `ctl prescale` is not inherited if `[selection]` was edited earlier in the same run | unit/manager/menu_controller_test.cpp: `inherit_prescale_that_follows_an_apply_but_not_a_configure`, `inherit_prescale_that_a_manager_with_a_stale_file_has_set`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `counters/restart_in_dispute_omits_events` | A restart of the trigger node during a dispute leaves fired events without an outcome | simulation/evidence_race_test.cpp: `MarkDisputedCountAfterRestart`. Rule: fragments that disagree create no event, and the count is marked |
@@ -434,21 +441,19 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `generations/unmount_under_supervisors_revives_old_log` | A running supervisor starts etcd in the mount point of its recorded volume | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `identity/edit_ignored_with_host_directories` | REGRESSION: an edit of `[selection]` is ignored if hosts keep the same cluster file in different directories | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `identity/relative_plugin_keeps_old_release` | A restart keeps the old release if a relative `selection.plugin` goes through a symbolic link | cluster/test_selection_dependencies.py: `test_run_the_release_of_the_latest_configure_or_edit`, `test_exclude_filter_with_another_dependency_until_it_is_applied`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
-| `ledgers/trigger_writes_into_empty_mount_point` | The trigger writes its record into the empty mount point of its disk, and loses blocks when the disk returns | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `ledgers/trigger_writes_into_empty_mount_point` | The trigger writes its record into the empty mount point of its disk, and loses blocks when the disk returns | cluster/test_disks.py: `test_keep_the_open_disk_when_another_is_mounted`, `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `lineages/jump_of_one_counter_omits_trigger` | A jump by 1 of one of two counters before a power loss omits a fired trigger | cluster/test_raw_tail.py: `test_mark_count_and_save_further_fragments_after_power_loss`. Rule: fragments that disagree create no event, and the count is marked |
 | `lineages/recorded_jump_adds_event` | A counter lead of 1 that the records show adds an event after a power loss | cluster/test_raw_tail.py: `test_mark_count_and_save_further_fragments_after_power_loss`. Rule: fragments that disagree create no event, and the count is marked |
-| `mounts/copier_writes_to_foreign_disk` | A running storage node still writes trigger files to another cluster's disk | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `mounts/copier_writes_to_foreign_disk` | A running storage node still writes trigger files to another cluster's disk | cluster/test_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `prescales/repeated_edit_keeps_prescale` | An edit that was reverted and is made again inherits a prescale that came before it | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
 | `prescales/second_edit_keeps_prescale` | A prescale survives a later edit of the plug-in's directory if another manager becomes active | unit/manager/menu_controller_test.cpp: `apply_an_edit_and_its_reversal`; cluster/test_menu_agreement.py: `test_keep_menu_if_all_nodes_restart_with_a_stale_file`. Rule: only a command changes the menu, and `start` refuses an edit that is not applied |
-| `pruning/unmounted_disks_confirm_loss` | `--allow-lost-events --prune` deletes intact events of disks that are unmounted under their nodes | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `records/etcd_supervisor_writes_to_foreign_disk` | A running etcd supervisor writes its log to another cluster's disk, which blocks that cluster's start | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `remounts/interrupted_cold_start_forks_ledger` | A member that dies during a cold start keeps old mounts, and its old log wins | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `remounts/mount_under_running_member_forks_ledger` | A disk that is mounted under a running etcd supervisor covers its log unnoticed | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `remounts/restored_log_forgets_mounts` | After `restore-log`, a member without its mount gets no record, and an old log wins | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
-| `requests/mounted_foreign_disk_is_overwritten` | A running storage node takes another cluster's disk for its own, and overwrites its ledger | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
-| `retirement/late_mount_hides_copies` | A disk that is mounted after its node has started hides copies, and the status stays healthy | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
-| `retirement/remount_during_run` | After an unmount and remount, a settled node lacks trigger files | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
-| `retirement/retirement_trusts_unmounted_disk` | Retirement takes an unmounted disk for proof of loss, and deletes the only trigger file (rest of 5.5) | cluster/test_etcd_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `requests/mounted_foreign_disk_is_overwritten` | A running storage node takes another cluster's disk for its own, and overwrites its ledger | cluster/test_disks.py: `test_keep_the_open_disk_when_another_is_mounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `retirement/late_mount_hides_copies` | A disk that is mounted after its node has started hides copies, and the status stays healthy | cluster/test_disks.py: `test_keep_the_open_disk_when_another_is_mounted`, `test_write_nothing_into_an_empty_directory`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
+| `retirement/remount_during_run` | After an unmount and remount, a settled node lacks trigger files | cluster/test_disks.py: `test_keep_the_open_disk_when_another_is_mounted`; cluster/test_transfer_evidence.py: `test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `runbooks/missing_mounts_accept_old_log` | Two hosts that start before their mounts let an old log fork the ledger | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `runbooks/unlisted_mounts_accept_old_log` | Two etcd hosts that start before unlisted mounts let an old log fork the ledger | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`; cluster/test_disks.py: `test_write_nothing_into_an_empty_directory`, `test_count_empty_directories_as_absent_at_a_cold_start`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
 | `seeding/damaged_log_after_interrupted_cold_start` | After an interrupted cold start, an old log wins if the other voter's log is damaged | cluster/test_etcd_disks.py: `test_wait_for_unmounted_log`, `test_wait_while_replaced_disks_cover_the_log`; unit/etcd/cold_start_model_test.cpp: `lose_no_commit_of_an_unmounted_disk_and_wait_only_for_a_doubtful_one`. Rule: a node uses only a formatted directory, and keeps the one that it has opened |
