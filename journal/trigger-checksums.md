@@ -71,19 +71,17 @@ trigger. With a paused trigger it took 10.3 s before.
 - The trigger read the previous block's file for the end of the run. On a lost run's disk, that would end the new run.
 - I first copied a block as soon as the next one had progress. The simulator showed why that is too early; see below.
 
-## Open: triggers that the generator never sent
+## Triggers that the generator never sent
 
 The generator commits triggers up to `trigger.lookahead` before it sends them. If its disk is lost then, the next process sends them with
-other stamps. Should the first disk return, its file has the committed checksum and the first times, which differ from the fragments'. The
-simulator finds that in 2 of 2,500 seeds (2103 and 2355, `wrong time`). The lineage did not have this fault, because it trusted no undecided
-block of a replaced disk. Hardware is not affected. The fix is for a TriggerRestart to void the checksum of each pending block that it
-overlaps and that no decided event follows, in LedgerState and in the index. It must ignore a loss that a restart only declares again.
+other stamps. When the first disk returned, its file had the committed checksum and the first times. The simulator found that in 2 of
+2,500 seeds. The claim now [revokes those checksums](bugs/attack-trigger-checksums.md).
 
 ## What it costs
 
 - A reader takes nothing from a damaged file, where it took the chunks before the damage. That needs damage on the trigger and on every
   storage node. The transfer keeps the damaged file.
-- If the last committed chunk is damaged and none follows it, a restarted trigger declares the open block's times lost, and keeps the
-  file under another name.
+- If the last committed chunk is damaged, none follows it, and the last process wrote no intact chunk of that block, a restarted trigger
+  declares the open block's times lost. It keeps the file under another name.
 - A reader of the last run's times reads that run's ledger once more, because only earlier runs have a summary. `talvik event` avoids
   that: it searches backwards from the outcome for the progress that covers the event.
