@@ -25,7 +25,7 @@ Waiting costs dead time, and discards no fragment, so I left it. A fix needs fil
 | A generator run of 35c09291, killed before its scheduled unmask | It ends as interrupted, and every event gets an outcome. Hardware was not tried |
 | The three original scripts, with `talvik format` added | Pass: 25 test triggers in 15 s, and the backlog is decided 1.1 s after the mask if one filter reaches the readout |
 | Eight earlier scripts about masks | Pass |
-| 3,000 new seeds of the simulator | No failure about masks or holds. Four had `wrong time` in a trigger file; the three that I repeated fail with the cap too |
+| 3,000 new seeds of the simulator | No failure about masks or holds. Four had `wrong time` in a trigger file; they pass since the fixes to trigger files |
 | Four rounds of the promise checker (`starved` and `future_masks`, from seed 771192) | No `F10` or `F15` |
 
 ## Changed tests
