@@ -719,7 +719,8 @@ bool EventChecker::may_omit_event(EventNumber event) {
   const RunHistory& run = runs_.back();
   if (!run.is_count_lower_bound || !may_lose_hardware_records(get_run())) return false;
   const SourceSet witnesses = get_witnesses(get_run(), event);
-  if (!hardware_->get_run(get_run()).has_lost_power) return witnesses == 0;
+  if (!hardware_->get_run(get_run()).has_lost_power)
+    return witnesses == 0 || event >= hardware_->frozen_count;
   SourceSet answering_sources = 0;
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
     if (workload_.answers_type(source, get_event(get_run(), event).trigger_type.value()))
@@ -774,6 +775,12 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
       "wrong dead time: paused_vetoed_count rises to {} in block={}, which has no paused time",
       paused_vetoed_count, progress.interval.luminosity_block);
   if (!progress.ends_luminosity_block) return;
+  // The flag excuses misplaced events, so it needs a fault.
+  simulator_.require((progress.uncertainty.flags & Uncertainty::kCountDisputed) == 0 ||
+                         may_lose_hardware_records(progress.run) ||
+                         (hardware_ != nullptr && hardware_->has_corrupted_counters()),
+                     "wrong luminosity block: run={} block={} is disputed without a fault",
+                     progress.run, progress.interval.luminosity_block);
   runs_.back().is_count_lower_bound =
       (progress.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
   const TriggerInterval& block = progress.interval;

@@ -65,8 +65,12 @@ TEST_P(PowerLossRace, DecideRecordedTriggersAndMarkTheCount) {
     restart_node(kTriggerId, StopMode::kKill);
   }
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  // Only these faults, if all sources share them, can leave a further number with a later stamp.
   EXPECT_GE(cluster->get_run().decided_below, recorded_end);
-  EXPECT_LE(cluster->get_run().decided_below, std::max(recorded_end, sent_end));
+  const bool may_agree = !has_healthy_source && (fault == Fault::kCoarse || fault == Fault::kJump ||
+                                                 fault == Fault::kStepBack);
+  EXPECT_LE(cluster->get_run().decided_below,
+            may_agree ? std::max(recorded_end, sent_end) : recorded_end);
   EXPECT_TRUE(cluster->get_run().is_count_lower_bound);
   get_faults() = {};
   get_hardware().should_miss_trigger = nullptr;

@@ -1,6 +1,7 @@
 // Fragments that enter no event are saved raw. The checkers require that of each one beyond the
 // run's count, and compare the raw batches with the disks.
 #include "simulation/hardware_fixture.h"
+#include "talvik/counter.h"
 
 namespace talvik::simulation {
 namespace {
@@ -123,6 +124,83 @@ TEST_P(RawTailRace, RestoreRawBatchOfLedgerFileWhoseEventsArePruned) {
   restart_node({Role::kStorage, get_records<RawBatch>().at(0).storage_nodes[0]},
                StopMode::kEmptyDisk);
   finish_test();
+}
+
+TEST_P(RawTailRace, MarkCountOfCounterThatFreezesWithoutRecords) {
+  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
+  const EventNumber frozen_count = get_hardware_run().get_next_event() + 100;
+  get_faults().on_counters = [=](talvik_trigger_counters& counters, int& /*result*/) {
+    counters.next_event = std::min(counters.next_event, frozen_count);
+  };
+  get_hardware().frozen_count = frozen_count;
+  // Even seeds stop the run within a few triggers.
+  simulator.run_until([&] { return get_hardware_run().get_next_event() > frozen_count; }, 1s, 20us);
+  if (GetParam() % 2 == 1) simulator.run_for(3s);
+  stop_run();
+  get_faults() = {};
+  const RunHistory& run = finish_test();
+  EXPECT_TRUE(run.is_count_lower_bound);
+  const Duration freeze_time(get_hardware_run().trigger_times_ns.at(frozen_count));
+  for (const TriggerProgress& block : get_records<TriggerProgress>()) {
+    if (!block.ends_luminosity_block) continue;
+    EXPECT_EQ(block.uncertainty.flags != 0, block.interval.end_time > freeze_time);
+  }
+}
+
+TEST_P(RawTailRace, FlagCountThatNoReadoutCanConfirm) {
+  start_hardware({"trigger.luminosity_block=20s"}, {.record_capacity = 0});
+  for (SourceId source = 0; source < cluster->get_config().cluster.readouts; ++source)
+    restart_node({Role::kReadout, source}, StopMode::kKill);
+  wait_for_events(500);
+  get_hardware().should_miss_trigger = [](SourceId, EventNumber) { return true; };
+  simulator.run_for(100ms);
+  stop_run();
+  get_hardware().should_miss_trigger = nullptr;
+  EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
+  EXPECT_EQ(get_records<TriggerProgress>().back().uncertainty.flags, Uncertainty::kCountDisputed);
+  finish_test();
+}
+
+TEST_P(RawTailRace, MarkCountAfterPowerLossWithEmptyTriggerDisk) {
+  start_hardware({"cluster.readouts=2", "manager.source_timeout=3s"});
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  simulator.run_for(300ms);
+  get_hardware().lose_power();
+  for (SourceId source = 0; source < 2; ++source) {
+    if ((GetParam() >> source) % 2 == 1) restart_node({Role::kReadout, source}, StopMode::kKill);
+  }
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_TRUE(finish_test().is_count_lower_bound);
+}
+
+TEST_P(RawTailRace, SaveTailOfNarrowCounters) {
+  start_hardware({"cluster.readouts=2", "manager.source_timeout=3s"});
+  get_hardware().faulty_sources = UINT64_MAX;
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  const EventNumber lost_event = get_hardware_run().get_next_event() + 50 + 100 * GetParam();
+  // With the increment below, source 1 loses a fragment and its counter stays right.
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == 1 && event == lost_event;
+  };
+  get_faults().on_fragments = [=](SourceId source, const talvik_fragment_batch& batch,
+                                  size_t& count) {
+    for (FragmentHeader* header : std::span(batch.fragments, count)) {
+      if (source == 1 && header->event >= lost_event) ++header->event;
+      header->event = talvik_extend_counter(header->event, 8, 0, batch.reference_event);
+      header->checksum = compute_fragment_checksum(*header);
+    }
+  };
+  simulator.run_for(800ms);
+  get_hardware().lose_power();
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const RunHistory& run = cluster->get_run();
+  EXPECT_GT(run.decided_below, lost_event);
+  ASSERT_GT(get_hardware_run().get_next_event(), run.decided_below + 512);
+  for (EventNumber event = run.decided_below; event < get_hardware_run().get_next_event(); ++event)
+    ASSERT_TRUE(run.raw_fragments.contains({1, get_hardware_run().trigger_times_ns[event]}));
+  get_faults() = {};
 }
 
 TEST_P(RawTailRace, SaveNothingRawInHealthyRun) {

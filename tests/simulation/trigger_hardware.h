@@ -89,6 +89,8 @@ class TriggerHardware {
   /// `on_fragments` affects, and the events whose record has got a wrong time.
   uint64_t faulty_sources = 0;
   std::set<EventNumber> wrongly_stamped_events;
+  /// For the checkers: `on_counters` reports no higher count.
+  EventNumber frozen_count = UINT64_MAX;
   /// If set, and it returns true: the front end misses the trigger, and its counter lags until the
   /// next reset.
   std::function<bool(SourceId, EventNumber)> should_miss_trigger;

@@ -46,17 +46,18 @@ void EvidenceCollector::handle_evidence(SourceId source, FragmentEvidence eviden
   link.evidence = std::move(evidence);
   const std::optional<int64_t> time_ns = link.answered_request->count_time_ns;
   if (!time_ns || !link.is_required) return;
-  const int64_t next_stamp_ns = link.evidence.get_stamp_ns(1);
+  const size_t next_index = link.answered_request->events.count - 1;
+  const int64_t next_stamp_ns = link.evidence.get_stamp_ns(next_index);
   has_contradiction_ |=
-      link.evidence.get_stamp_ns(0) > *time_ns + kMaxCounterSkew.count() ||
+      (next_index > 0 && link.evidence.get_stamp_ns(0) > *time_ns + kMaxCounterSkew.count()) ||
       (next_stamp_ns != kNoStamp && next_stamp_ns < *time_ns - kMaxCounterSkew.count());
 }
 
 CountEvidence EvidenceCollector::check_count(const UnrecordedCount& count, Time now) {
   // The reading is unchecked.
-  const EventNumber last_event = std::min(count.end_event, UINT64_MAX - 1) - 1;
+  const EventNumber end_event = std::min(count.end_event, UINT64_MAX - 1);
   const int64_t time_ns = std::clamp<int64_t>(count.time_ns, 0, kMaxEncodedDuration.count());
-  send_requests({{last_event, 2}, now, time_ns});
+  send_requests({end_event == 0 ? EventRange{0, 1} : EventRange{end_event - 1, 2}, now, time_ns});
   return combine_answers(count.min_stamp_ns, now);
 }
 

@@ -66,7 +66,7 @@ class EvidenceCollector {
   struct Request {
     EventRange events;
     Time time;
-    std::optional<int64_t> count_time_ns;  // The hardware had counted `events.first` last by then.
+    std::optional<int64_t> count_time_ns;  // The hardware had counted all but the last by then.
   };
   struct Link {
     bool is_connected = false;

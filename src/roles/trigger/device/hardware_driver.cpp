@@ -226,8 +226,8 @@ class HardwareDriver final : public DeviceDriver {
     const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
                            reading.mode == TALVIK_TRANSITION_PAUSE;
     // A wrong counter moves events between the luminosity blocks on both sides of the reading.
-    const bool is_disputed =
-        evidence_.take_contradiction() || previous.dispute || corrections_.dispute;
+    const bool is_disputed = evidence_.take_contradiction() || reading.is_count_unconfirmed ||
+                             previous.dispute || corrections_.dispute;
     const Uncertainty dispute{.flags = is_disputed ? Uncertainty::kCountDisputed : uint8_t{0}};
     builder_.add_uncertainty(dispute);
     const bool is_measured =
@@ -261,9 +261,8 @@ class HardwareDriver final : public DeviceDriver {
     if (mode_ == TALVIK_TRANSITION_STOP) {
       if (!stop_time_) stop_time_ = now;
       // Hardware whose other counters do not freeze must not keep the run open.
-      if (reading.is_steady || now - std::max(*stop_time_, firing_time_) > kResponseTimeout) {
-        return checker_.get_corrections().dispute ? await_fragments(now) : finish_run();
-      }
+      if (reading.is_steady || now - std::max(*stop_time_, firing_time_) > kResponseTimeout)
+        return check_final_count(now);
     }
     if (reading.is_steady) {
       final_count_ = reading.counters.next_event;
@@ -272,6 +271,16 @@ class HardwareDriver final : public DeviceDriver {
                                 now);
       reset_mode();
     }
+  }
+
+  // Without the last event's record, only the readouts can show that the counter has missed some.
+  void check_final_count(Time now) {
+    if (checker_.get_corrections().dispute) return await_fragments(now);
+    if (checker_.has_last_record()) return finish_run();
+    const CountEvidence evidence = evidence_.check_start(event_count_, now);
+    if (evidence.supported_end > event_count_) return await_fragments(now);
+    if (evidence.request_time >= stop_time_ || now - *stop_time_ > settings_.source_timeout)
+      finish_run();
   }
 
   // With every event decided, the credit cannot grow, so hardware that needs more waits forever.

@@ -109,7 +109,10 @@ void ReadingChecker::add_reading(const Reading& reading) {
 std::optional<UnrecordedCount> ReadingChecker::find_unrecorded_count() const {
   if (pending_.empty()) return std::nullopt;
   const EventNumber count = correct_counters(pending_.front().counters).next_event;
-  if (count <= std::max(accepted_.next_event, records_.get_end_event())) return std::nullopt;
+  // A counter that does not advance may be frozen, unless the run has just begun.
+  const bool may_be_frozen = !had_last_record_ && Duration(accepted_.time_ns) >= kFaultTime;
+  if (count > accepted_.next_event ? count <= records_.get_end_event() : !may_be_frozen)
+    return std::nullopt;
   return UnrecordedCount{count, pending_.front().counters.time_ns,
                          subtract_wrapping(supported_time_ns_, kMaxCounterSkew.count())};
 }
@@ -119,8 +122,11 @@ std::optional<Reading> ReadingChecker::take_reading(Time now, const CountEvidenc
     const CounterDefect defect = find_defect(0);
     if (!defect) {
       if (awaits_next_record() || (needs_confirmation() && !is_confirmed())) break;
-      const std::optional<EventNumber> count = find_credible_count(evidence);
+      const EventNumber supported_end =
+          std::max({accepted_.next_event, records_.get_end_event(), evidence.supported_end});
+      const std::optional<EventNumber> count = find_credible_count(evidence, supported_end);
       if (!count) break;
+      pending_.front().is_count_unconfirmed = *count > supported_end;
       return accept_reading(*count, now);
     }
     is_count_disputed_ |= defect.kind == CounterDefect::kEventCount;
@@ -245,12 +251,10 @@ CounterDefect ReadingChecker::find_count_defect(const talvik_trigger_counters& c
 
 // Returns the trigger count of the first pending reading, or `std::nullopt` to wait for evidence.
 // A count that is too low is corrected by a later reading, and one that is too high never.
-std::optional<EventNumber> ReadingChecker::find_credible_count(
-    const CountEvidence& evidence) const {
+std::optional<EventNumber> ReadingChecker::find_credible_count(const CountEvidence& evidence,
+                                                               EventNumber supported_end) const {
   const Reading& reading = pending_.front();
   const EventNumber count = correct_counters(reading.counters).next_event;
-  const EventNumber supported_end =
-      std::max({accepted_.next_event, records_.get_end_event(), evidence.supported_end});
   if (count <= supported_end) return count;
   if (count <= unsupported_count_) return supported_end;
   const Duration wait_time = evidence.can_contradict ? settings_.source_timeout : 0ns;

@@ -24,6 +24,7 @@ struct Reading {
   // ReadingChecker sets these.
   /// In a mode that fires nothing: the later readings show that the hardware obeys it.
   bool is_steady = false;
+  bool is_count_unconfirmed = false;  ///< No record or fragment shows its last event.
   /// The time that counts as dead since the last reading, because its live time is unknown.
   Duration unmeasured_time{};
   /// A bound of the vetoes since the last reading, if their counter had to be corrected.
@@ -48,7 +49,7 @@ class ReadingChecker {
   void expect_run_time(Duration run_time, Time now);
   /// `records` must already have the records that the device gave with `reading`.
   void add_reading(const Reading& reading);
-  /// Set if the next reading counts an event that follows all records.
+  /// Set unless the records support the count of the next reading.
   std::optional<UnrecordedCount> find_unrecorded_count() const;
   /// Returns the next confirmed reading. Its counters can follow those of the last result.
   /// `evidence` is needed only after `find_unrecorded_count` has returned a value.
@@ -64,17 +65,19 @@ class ReadingChecker {
   uint64_t get_max_offered_count(Duration interval) const {
     return get_max_trigger_count(std::max(settings_.rate, offered_rate_), interval);
   }
-  /// True while the records replace the trigger counter.
-  bool has_count_fault() const { return !count_fault_.empty(); }
+  /// True if the last accepted event has a record.
+  bool has_last_record() const { return had_last_record_; }
 
  private:
+  bool has_count_fault() const { return !count_fault_.empty(); }
   std::optional<Duration> get_expected_run_time(Time now) const;
   Duration get_clock_tolerance() const;
   talvik_trigger_counters correct_counters(const talvik_trigger_counters& raw) const;
   CounterDefect find_defect(size_t index) const;
   CounterDefect find_jump(size_t index) const;
   CounterDefect find_count_defect(const talvik_trigger_counters& counters, EventNumber limit) const;
-  std::optional<EventNumber> find_credible_count(const CountEvidence& evidence) const;
+  std::optional<EventNumber> find_credible_count(const CountEvidence& evidence,
+                                                 EventNumber supported_end) const;
   bool is_count_plausible(uint64_t event_count) const;
   int64_t get_live_time_ns(const talvik_trigger_counters& raw) const;
   double estimate_offered_rate(size_t index) const;
