@@ -32,9 +32,10 @@ new incarnation as its checksum. Hardware keeps its stamps, so its claim revokes
 - **A substitute below a decided event** (seed 703336, `wrong time`, also before these fixes). The only readout got a trigger and restarted, a
   later event was decided, and the trigger's disk was lost and returned. The next process made up a stamp, and the file has the first one.
   In that seed the file is right, and the event has no fragment. By reading, a second readout that never got the trigger could make a
-  fragment with the substitute. Revoking such blocks would discard the valid copies behind one hanging event. The likely fix, not tried, is
-  to substitute no stamp below the last decided event.
-- Seed 703883 (`unbalanced`) also failed before these fixes: the trigger's disk is replaced twice, and the hardware loses power. Not examined.
+  fragment with the substitute. Revoking such blocks would discard the valid copies behind one hanging event. I tried to substitute no stamp
+  below the last decided event: 76 of 2,500 seeds then failed with `lost stamp`, because an event is assigned without one.
+- Seed 703883 (`unbalanced`) also failed before these fixes: the trigger's disk is replaced twice, and the hardware loses power. The
+  ledger marks the count as a lower bound, but the checker does not allow the omitted event. I did not find out which is wrong.
 
 ## What held
 
