@@ -1,7 +1,7 @@
 # Attack on "read only a trigger file with the committed checksum"
 
 A tester (model) that wrote none of [trigger-checksums](../trigger-checksums.md) read its change, and ran the real programs and
-9,000 simulator seeds.
+11,500 simulator seeds.
 
 ## Found and fixed
 
@@ -34,6 +34,8 @@ new incarnation as its checksum. Hardware keeps its stamps, so its claim revokes
   In that seed the file is right, and the event has no fragment. By reading, a second readout that never got the trigger could make a
   fragment with the substitute. Revoking such blocks would discard the valid copies behind one hanging event. I tried to substitute no stamp
   below the last decided event: 76 of 2,500 seeds then failed with `lost stamp`, because an event is assigned without one.
+  Seeds 800871, 801021 and 801856 look alike. No trace shows a substitute that reaches a readout, so the checker may be too strict: it expects
+  the stamp of the filter's assignment. I left the checker unchanged.
 - Seed 703883 (`unbalanced`) also failed before these fixes: the trigger's disk is replaced twice, and the hardware loses power. The
   ledger marks the count as a lower bound, but the checker does not allow the omitted event. I did not find out which is wrong.
 
