@@ -29,7 +29,7 @@ it has since got twice the trials and the script's delay. All cases pass on two 
 - Four managers that each lived for under 0.1 s raised no `frequent_failover`. The script's managers lived for seconds, and so do the test's. That is a [lead](leads.md).
 
 **A second reading.** A model that wrote neither the product nor this table checked by program that each named test exists; all do. It then compared the verdicts
-of the 43 scripts with unit tests, and of 50 further rows, most about lost data, with the tests' bodies. It read no fixtures, and did not compare the other rows.
+of the 43 scripts with unit tests, and of 51 further rows, most about lost data, with the tests' bodies. It read no fixtures, and did not compare the other rows.
 Seven scripts had weaker tests and are now ported, in addition to the 91. Three tests asserted one node's answer instead of the cluster's, one simulated the other
 transfers, and three ran no deletion. The ports pass, and were not run on a build with their bugs. 5 further rows about trigger and storage disks named the etcd test of the same name.
 

@@ -98,10 +98,11 @@ def check_trigger_checksums(checker):
     """Every file has its committed checksum, and every event a time, unless a trigger disk was
     replaced or failed. A killed trigger node may lose the hardware's records that it has read."""
     faults = [f for f in checker.record.faults if any("trigger" in node for node in f["nodes"])]
+    tables = [t for t in checker.record.settings.get("fault", []) if "trigger" in t["target"]]
     if any(
         fault.get("disk") in ("old", "empty")
         or fault["action"] in ("erase_disk", "full_disk", "io_error")
-        for fault in faults
+        for fault in faults + tables  # The launcher's report omits `disk`.
     ):
         return
     for path, is_verified in checker.record.trigger_files.items():
