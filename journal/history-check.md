@@ -256,3 +256,47 @@ inferred the start. In a run with faults, the clock that the trigger reports now
 | 5e570c4 | `--profile mixed --hardware` | 800-825 | 417,949 | 814 | 127 | None. Seed 802 showed an error in `run_length`, since fixed |
 | 5e570c4 | No profile | 900-911 | 218,381 | 375 | 72 | None |
 | 70c00b5 | `--profile mixed` | 1000-1011 | 175,758 | 351 | 70 | None |
+
+## The promise checker after the six rules
+
+A model that wrote none of the product compared the manual's new promises with `tests/promises`. The checker accepted each gap that the ledger declared, and asked
+neither for its cause nor for the raw data. It skipped a trigger file with a wrong checksum silently, and let any command that named a source justify any change of its mask.
+
+| Promise | Added check |
+|---|---|
+| A run is a lower bound after a power loss, and only then; the report has the flags | `N1` |
+| Fragments beyond the count, or with unequal stamps, are saved raw | `N2`. It exempts a readout that was killed before the stop, down or masked |
+| Raw fragments have the source's bytes, two copies, and a file at the destination | `N3` |
+| Unmeasured time has one of the documented causes | `T18` |
+| A replaced disk id never returns; a node writes nothing into a mount point, and has an alarm | `K1`, `K2` |
+| Without a fault of the trigger's disk, each file has its checksum and each event its time | `K3` |
+| Only a command changes the menu; `start` refuses an edit; a confirmed prescale gets its block | `M12`, `M8`, and the schedule `edited_menu` |
+| A mask grows backwards only by a command; an unmask spares counted events; no command has the opposite effect | `O8` |
+
+Eight rounds of the existing and first new schedules had no fragment beyond a count that `N2` required, so that check was vacuous. The schedule `raw_tails` makes
+thousands. Eleven new mutations are detected. `K2`, `M8 absent_change`, `O8 opposite_command`, `K3 trigger_time`, `N1 reported_flags` and `N2 raw_desynchronized` have none.
+
+The earlier changes of the checker are justified: `M8` judges the request's commit, as the manual now promises; `C8` exempts an announcement like its deletion; `T2` expects no more than
+a run's duration. Those of `B1` and `F15` were sound only with `N2` and `O8`.
+
+| Build | Seeds | Rounds | Events | Faults | Rounds with a violation |
+|---|---|--:|--:|--:|--:|
+| 7829c598 | 7000-7040, each default profile once | 41 | 680,508 | 1,955 | 6 |
+| 43a20da3 | 5008, 5012, 5016, 7041 | 4 | 56,816 | 349 | 1 |
+
+The 41 rounds had 112 runs, 115 failovers, 126,610 verified copies and 64 detected mutations. Ten runs ended as lower bounds and omitted 877 triggers; 14,024 fragments beyond their counts
+and 4,714 desynchronized ones were saved raw. 338 fragments of failed or masked readouts were not. No outcome changed, no copy was lost, and no event was mixed.
+The table below includes 16 earlier rounds, in which the checks were developed. A seed fixes the draws and not the timing, so a repetition may show another violation.
+
+| Violation | Seeds | Verdict |
+|---|---|---|
+| `T4 blame` | 5008 | **Product.** The trigger records no dead time while it hears no manager, so after a restart it is charged with all of it: 4.9 s after an outage of its own of about 0.3 s. A known issue, with a test. My first guess, a pending resync, was wrong |
+| `O13 latency_understated` | 7007, 5012 | **Product.** A restarted generator's clock is behind, probably by the delay of the message that carried it: 1.5 ms after five restarts, and 5.6 ms after one that also hung. Commit times were up to 4.2 ms too early. A known issue; the check is unchanged |
+| `O5 known_101` | 5008 | Documented now: without a record, one unequal stamp makes all sources missing. `N2` replaces the violation, and found every such fragment of a working readout among the raw ones |
+| `F10 hold_with_trigger_fault` | 5016 | A limit: granted credit cannot be revoked while the trigger node is out ([mask-rule.md](mask-rule.md)). The check now allows that credit and no more. It did not recur, and the first record was not kept |
+| `C14 absent_alarm` | 5012 | Checker. A manager that had just taken over showed `health_unknown` for 1.5 s, as documented. That notice may stand for the alarm in an epoch's first 3 s |
+| `C16 false_alarm` | 5016, 7016 | Checker. A filter that a reload adds is disconnected until it has started |
+| `M2 block` | 5008, 6002, 7019 | Checker. An event without a time has the block `null` until the archive has the end of its block. Only that is allowed |
+| `T16 stream_quality` | 6004, 6011, 7040 | Checker. It did not expect the flags in the top byte of the uncertain count |
+| `K3` | 7018 to 7020 | Checker. The launcher's report does not say that a restart replaced the disk |
+| `S1 sync_order` | 6000 | Checker. The new schedule renamed a disk so that the trace missed its syncs |
