@@ -219,9 +219,9 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
     }
   }
   if (!directory->read_block_count()) return;  // The raw fragments are transferred last.
-  for (const RawBatch& batch : list_distinct_raw_batches(ledger, number)) {
+  for (const RawBatchGroup& batches : list_distinct_raw_batches(ledger, number)) {
     try {
-      findings.transferred_bytes += read_raw_file(*directory, batch).size();
+      findings.transferred_bytes += read_raw_file(*directory, batches).size();
     } catch (const std::runtime_error& error) {
       findings.errors.add_error("{}", error.what());
     }

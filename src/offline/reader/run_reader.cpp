@@ -81,14 +81,14 @@ std::vector<LuminosityBlockRow> StoredRun::read_block_rows(
 }
 
 std::unique_ptr<RawFragmentReader> StoredRun::open_raw_fragments() const {
-  std::vector<RawBatch> batches = list_distinct_raw_batches(ledger, info.run);
+  std::vector<RawBatchGroup> batches = list_distinct_raw_batches(ledger, info.run);
   if (info.pruned && !batches.empty())
     throw InputError(
         fmt::format("run={} is pruned; read its raw fragments at its destination", info.run));
   return create_raw_fragment_reader(
       std::move(batches),
-      [finder = create_raw_batch_finder(dataset, info.run)](const RawBatch& batch) {
-        return fetch_raw_fragments(*finder, batch);
+      [finder = create_raw_batch_finder(dataset, info.run)](const RawBatchGroup& group) {
+        return fetch_raw_fragments(*finder, group);
       });
 }
 

@@ -7,54 +7,78 @@
 namespace talvik {
 namespace {
 
-FileStamp verify_raw_file(const RunDirectory& directory, const RawBatch& batch) {
-  FileStamp stamp = evict_file(get_raw_file_path(directory, batch));
-  read_raw_file(directory, batch);
+FileStamp verify_raw_file(const RunDirectory& directory, const RawBatchGroup& batches) {
+  FileStamp stamp = evict_file(get_raw_file_path(directory, batches));
+  read_raw_file(directory, batches);
   return stamp;
 }
 
-void confirm_raw_loss(const Dataset& source, const RawBatch& batch,
+void confirm_raw_loss(const Dataset& source, RawBatchGroup batches,
                       const TransferOptions& options) {
   ExpectedLuminosityBlock expected;
-  expected.description.start.run = batch.contents.run;
+  expected.description.start.run = batches.contents.run;
   expected.description.block.interval.luminosity_block = UINT32_MAX;  // No block prune affects it.
-  expected.outcomes.push_back({create_outcome(batch)});
-  confirm_loss(source, expected, {batch.first_event}, options);
+  std::ranges::sort(batches.members, {}, &RawBatch::first_event);
+  for (const RawBatch& batch : batches.members)
+    expected.outcomes.push_back({create_outcome(batch)});
+  confirm_loss(source, expected, expected.list_events(), options);
 }
 
 }  // namespace
+
+std::vector<FileStamp> verify_raw_files(const Ledger& ledger, RunNumber run,
+                                        const RunDirectory& directory,
+                                        const TransferOptions& options) {
+  std::vector<FileStamp> files;
+  for (const RawBatchGroup& batches : list_distinct_raw_batches(ledger, run)) {
+    try {
+      files.push_back(verify_raw_file(directory, batches));
+    } catch (const std::runtime_error& error) {
+      if (std::filesystem::exists(get_raw_loss_path(directory, batches)) ||
+          (options.allow_removed_files &&
+           !std::filesystem::exists(get_raw_file_path(directory, batches))))
+        continue;
+      throw std::runtime_error(fmt::format(
+          "run={} is pruned, and lacks an intact file with raw fragments. Restore that file, or "
+          "move it away and give --allow-removed-files: {}",
+          run, error.what()));
+    }
+  }
+  return files;
+}
 
 std::vector<FileStamp> transfer_raw_fragments(const Dataset& source, const Ledger& ledger,
                                               RunNumber run, const RunDirectory& directory,
                                               const PartialDirectory& partial,
                                               const TransferOptions& options) {
+  const std::vector<RawBatchGroup> groups = list_distinct_raw_batches(ledger, run);
+  if (groups.empty()) return {};
+  // `ledger` may precede this process's own pruning.
+  if (Ledger(source).get_summary().is_pruned(run))
+    return verify_raw_files(ledger, run, directory, options);
   const std::shared_ptr<BatchFinder> finder = create_raw_batch_finder(source, run);
   std::vector<FileStamp> files;
-  for (const RawBatch& batch : list_distinct_raw_batches(ledger, run)) {
-    const std::filesystem::path path = get_raw_file_path(directory, batch);
+  for (const RawBatchGroup& batches : groups) {
+    std::filesystem::path path = get_raw_file_path(directory, batches);
     try {
-      files.push_back(verify_raw_file(directory, batch));
+      files.push_back(verify_raw_file(directory, batches));
       continue;
-    } catch (const std::runtime_error& error) {
-      // The cluster has no copy that this step could delete, and the audit reports the file.
-      if (ledger.get_summary().is_pruned(run)) {
-        options.print_progress(error.what());
-        continue;
-      }
+    } catch (const std::runtime_error&) {
+      create_subdirectories(directory.get_path(), path.parent_path());
     }
     Bytes fragments;
     try {
-      fragments = fetch_raw_fragments(*finder, batch);
+      fragments = fetch_raw_fragments(*finder, batches);
     } catch (const std::runtime_error& error) {
-      if (!options.allow_lost_events) throw;
-      confirm_raw_loss(source, batch, options);
+      if (!options.allow_lost_events)
+        throw std::runtime_error(fmt::format("{}; --allow-lost-events omits them", error.what()));
+      confirm_raw_loss(source, batches, options);
       options.print_progress(error.what());
-      continue;
+      path = get_raw_loss_path(directory, batches);
     }
-    create_subdirectories(directory.get_path(), path.parent_path());
     write_new_file(partial.get_path(path), fragments);
     partial.publish_path(path);
-    files.push_back(verify_raw_file(directory, batch));
+    if (!fragments.empty()) files.push_back(verify_raw_file(directory, batches));
   }
   return files;
 }

@@ -8,6 +8,7 @@
 #include "offline/audit/report.h"
 #include "offline/scan/recomputer.h"
 #include "offline/transfer/history_check.h"
+#include "offline/transfer/raw_fragment_transfer.h"
 #include "offline/transfer/records_transfer.h"
 #include "offline/transfer/run_transfer.h"
 
@@ -164,8 +165,10 @@ class Transfer {
     if (options.allow_removed_files || options.allow_lost_events || options.is_new_destination) {
       verify_published_blocks(directory, run, run.luminosity_blocks.size(),
                               options.is_new_destination, options);
-      if (!run.retired || !options.allow_removed_files || std::filesystem::exists(records))
+      if (!run.retired || !options.allow_removed_files || std::filesystem::exists(records)) {
         verify_published_records(records, run.start, options);
+        verify_raw_files(Ledger(open_data_directory(records)), run.start.run, directory, options);
+      }
       return;
     }
     const nlohmann::json errors =

@@ -10,8 +10,8 @@ namespace {
 
 class BatchedRawFragmentReader final : public RawFragmentReader {
  public:
-  BatchedRawFragmentReader(std::vector<RawBatch> batches,
-                           std::function<Bytes(const RawBatch&)> load_fragments)
+  BatchedRawFragmentReader(std::vector<RawBatchGroup> batches,
+                           std::function<Bytes(const RawBatchGroup&)> load_fragments)
       : batches_(std::move(batches)), load_fragments_(std::move(load_fragments)) {}
 
   std::optional<RawFragment> read_fragment() override {
@@ -31,8 +31,8 @@ class BatchedRawFragmentReader final : public RawFragmentReader {
   }
 
  private:
-  std::vector<RawBatch> batches_;
-  std::function<Bytes(const RawBatch&)> load_fragments_;
+  std::vector<RawBatchGroup> batches_;
+  std::function<Bytes(const RawBatchGroup&)> load_fragments_;
   size_t next_batch_ = 0;
   std::shared_ptr<const Bytes> memory_;
   std::vector<const FragmentHeader*> fragments_;  // In `memory_`.
@@ -62,15 +62,15 @@ std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run) {
   return batches;
 }
 
-std::vector<RawBatch> list_distinct_raw_batches(const Ledger& ledger, RunNumber run) {
-  std::vector<RawBatch> batches;
-  std::set<RawContents> listed;
+std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run) {
+  std::vector<RawBatchGroup> groups;
+  std::map<RawContents, size_t> group_indexes;
   for (const RawBatch& batch : list_raw_batches(ledger, run)) {
-    if (listed.insert(batch.contents).second) batches.push_back(batch);
+    if (group_indexes.emplace(batch.contents, groups.size()).second) groups.push_back({batch, {}});
+    groups[group_indexes.at(batch.contents)].members.push_back(batch);
   }
-  std::ranges::stable_sort(batches, {},
-                           [](const RawBatch& batch) { return batch.contents.source; });
-  return batches;
+  std::ranges::stable_sort(groups, {}, [](const auto& group) { return group.contents.source; });
+  return groups;
 }
 
 std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run) {
@@ -78,37 +78,48 @@ std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, Run
                                        BatchFinder::Scope::kStagedToo);
 }
 
-Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatch& batch) {
-  const BlockOutcome outcome = create_outcome(batch);
-  const FetchedBatch fetched = std::move(finder.fetch_batches({&outcome}).front());
-  if (fetched.memory && !fetched.view.events.front().fragments.empty()) {
+Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches) {
+  const RawContents& contents = batches.contents;
+  std::string failure;
+  for (const RawBatch& batch : batches.members) {
+    const BlockOutcome outcome = create_outcome(batch);
+    const FetchedBatch fetched = std::move(finder.fetch_batches({&outcome}).front());
+    failure = fetched.memory ? "their batch contradicts the ledger" : fetched.failure;
+    if (!fetched.memory || fetched.view.events.front().fragments.empty()) continue;
     const FragmentHeader* header = fetched.view.events.front().fragments.front();
     const ByteView fragments(reinterpret_cast<const uint8_t*>(header + 1), header->payload_size);
-    if (compute_crc64(fragments) == batch.contents.hash)
-      return {fragments.begin(), fragments.end()};
+    if (compute_crc64(fragments) == contents.hash) return {fragments.begin(), fragments.end()};
   }
-  throw std::runtime_error(
-      fmt::format("cannot read {} raw fragments of source={}: {}", batch.contents.fragment_count,
-                  batch.contents.source,
-                  fetched.memory ? "their batch contradicts the ledger" : fetched.failure));
+  throw std::runtime_error(fmt::format("cannot read {} raw fragments of source={}: {}",
+                                       contents.fragment_count, contents.source, failure));
 }
 
-std::filesystem::path get_raw_file_path(const RunDirectory& directory, const RawBatch& batch) {
+std::filesystem::path get_raw_file_path(const RunDirectory& directory,
+                                        const RawBatchGroup& batches) {
+  const RawContents& contents = batches.contents;
   return directory.get_path() /
-         fmt::format("raw/source-{:05}/{:016x}.tvf", batch.contents.source, batch.contents.hash);
+         fmt::format("raw/source-{:05}/{:016x}.tvf", contents.source, contents.hash);
 }
 
-Bytes read_raw_file(const RunDirectory& directory, const RawBatch& batch) {
-  const std::filesystem::path path = get_raw_file_path(directory, batch);
+std::filesystem::path get_raw_loss_path(const RunDirectory& directory,
+                                        const RawBatchGroup& batches) {
+  return get_raw_file_path(directory, batches).replace_extension(".lost");
+}
+
+Bytes read_raw_file(const RunDirectory& directory, const RawBatchGroup& batches) {
+  const std::filesystem::path path = get_raw_file_path(directory, batches);
   std::optional<Bytes> fragments = read_local_file(path);
-  if (fragments && compute_crc64(*fragments) == batch.contents.hash) return std::move(*fragments);
-  throw std::runtime_error(fmt::format("{}, with {} raw fragments, is {}", path.string(),
-                                       batch.contents.fragment_count,
-                                       fragments ? "damaged" : "missing"));
+  if (fragments && compute_crc64(*fragments) == batches.contents.hash) return std::move(*fragments);
+  const bool is_lost = std::filesystem::exists(get_raw_loss_path(directory, batches));
+  throw std::runtime_error(fmt::format("{}, with {} raw fragments, {}", path.string(),
+                                       batches.contents.fragment_count,
+                                       is_lost     ? "was lost before the transfer"
+                                       : fragments ? "is damaged"
+                                                   : "is missing"));
 }
 
 std::unique_ptr<RawFragmentReader> create_raw_fragment_reader(
-    std::vector<RawBatch> batches, std::function<Bytes(const RawBatch&)> load_fragments) {
+    std::vector<RawBatchGroup> batches, std::function<Bytes(const RawBatchGroup&)> load_fragments) {
   return std::make_unique<BatchedRawFragmentReader>(std::move(batches), std::move(load_fragments));
 }
 

@@ -9,20 +9,29 @@
 
 namespace talvik {
 
+/// The first batch with some contents. A readout that repeats a write causes more than one.
+struct RawBatchGroup : RawBatch {
+  std::vector<RawBatch> members;  ///< All batches with these contents.
+};
+
 /// Returns every RawBatch of `run`, in ledger order.
 std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run);
-/// Likewise, without repeated contents, and ordered by source.
-std::vector<RawBatch> list_distinct_raw_batches(const Ledger& ledger, RunNumber run);
+/// Likewise, grouped by contents, and ordered by source.
+std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run);
 
 /// Returns a finder for fetch_raw_fragments.
 std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run);
-Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatch& batch);
+Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches);
 
 /// Returns the file of a transferred batch, which holds only its fragments.
-std::filesystem::path get_raw_file_path(const RunDirectory& directory, const RawBatch& batch);
-Bytes read_raw_file(const RunDirectory& directory, const RawBatch& batch);
+std::filesystem::path get_raw_file_path(const RunDirectory& directory,
+                                        const RawBatchGroup& batches);
+/// Returns the empty file that records an accepted loss in its place.
+std::filesystem::path get_raw_loss_path(const RunDirectory& directory,
+                                        const RawBatchGroup& batches);
+Bytes read_raw_file(const RunDirectory& directory, const RawBatchGroup& batches);
 
 std::unique_ptr<RawFragmentReader> create_raw_fragment_reader(
-    std::vector<RawBatch> batches, std::function<Bytes(const RawBatch&)> load_fragments);
+    std::vector<RawBatchGroup> batches, std::function<Bytes(const RawBatchGroup&)> load_fragments);
 
 }  // namespace talvik
