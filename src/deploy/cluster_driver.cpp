@@ -23,6 +23,8 @@ std::vector<uint64_t> get_progress_marks(const ClusterStatus& status) {
   std::vector<uint64_t> marks = {static_cast<uint64_t>(status.state), count_decided_events(status),
                                  find_silent_nodes(status).size(),
                                  find_blocked_filters(status).size()};
+  for (const uint16_t index : find_readouts_with_raw_tail(status))
+    marks.push_back(status.readouts[index].status.held_bytes);
   // A filter names the lowest readout that it has yet to connect to.
   for (const FilterReport& filter : status.filters)
     marks.push_back(filter.status.blocked_on.value_or(NodeId{}).index);

@@ -60,10 +60,11 @@ struct ReadoutStatus {
   std::optional<Duration> run_time;  ///< For a manager that has no run clock.
   /// This process has verified a fragment of the run, and the source has not been silent since.
   bool has_valid_fragment = false;
-  RunNumber saved_run = 0;  ///< Its count is final, and all its raw fragments are committed.
+  RunNumber saved_run = 0;    ///< Its count is final, and all its raw fragments are committed.
+  bool has_raw_tail = false;  ///< The count of `run` is final, and raw fragments are uncommitted.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
                 counters, capacity_end, is_source_silent, sample_result, resync_count, health,
-                plugin_name, plugin_version, run_time, has_valid_fragment, saved_run)
+                plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail)
 };
 
 }  // namespace talvik

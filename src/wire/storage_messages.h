@@ -113,10 +113,13 @@ struct LostEvents {
   uint64_t event_count = 0;
   EventNumber first_event = UINT64_MAX;
   EventNumber last_event = 0;
-  TALVIK_FIELDS(run, other_holder, batch_count, event_count, first_event, last_event)
+  uint64_t raw_batch_count = 0;  ///< The part of `batch_count` that has no event.
+  TALVIK_FIELDS(run, other_holder, batch_count, event_count, first_event, last_event,
+                raw_batch_count)
 
   void add_events(const LostEvents& other) {
     batch_count += other.batch_count;
+    raw_batch_count += other.raw_batch_count;
     event_count += other.event_count;
     first_event = std::min(first_event, other.first_event);
     last_event = std::max(last_event, other.last_event);

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from harness import BINARY, wait_until
-from transfer_support import PRUNE, call_transfer, read_report
+from harness import BINARY, count_decided, wait_until
+from transfer_support import PRUNE, call_transfer, read_report, read_summary
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -137,4 +137,83 @@ def test_flag_blocks_and_add_no_event_after_counter_jump_without_records(cluster
     blocks = talvik.Run(cluster.data_directory, 1).load_luminosity_blocks()
     is_disputed = blocks["quality_flags"] & talvik.QualityFlag.COUNT_DISPUTED != 0
     assert not is_disputed[0] and is_disputed[-1]
+    check_lower_bound(cluster, cluster.data_directory)
+
+
+def take_run_with_tail(cluster, detector):
+    """Returns the raw fragments of the stopped run."""
+    start_run(cluster, detector, count_end=500, lost_event=500, fragment_end=600)
+    wait_for_stop(cluster)
+    return list_raw_fragments(cluster.data_directory)
+
+
+def test_copy_raw_fragments_before_pruning(cluster, detector):
+    fragments = take_run_with_tail(cluster, detector)
+    copy = cluster.directory / "archive/run-1"
+    cluster.call("format", "--destination", copy.parent)
+    cluster.call("copy", "--config", cluster.config_path, "--run", 1, "--to", copy, "--prune")
+    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/*/*.tve")))
+    assert list_raw_fragments(copy) == fragments
+    assert check_lower_bound(cluster, copy)["raw_fragments"] == len(fragments)
+
+
+def start_next_run(cluster):
+    """The last run cannot be retired."""
+    cluster.control("start", "--force")
+
+
+def test_prune_lost_raw_fragments_only_if_allowed(cluster, detector):
+    take_run_with_tail(cluster, detector)
+    cluster.down()
+    for path in cluster.data_directory.glob("storage-*/events/*/9223372*.tve"):
+        path.unlink()
+    cluster.call("up", cluster.scenario_path, "--data", cluster.data_directory)
+    status = cluster.wait_for_status(lambda status: "batches of raw fragments of run 1" in str(
+        [alarm for alarm in status["alarms"] if alarm["code"] == "data_loss"]))
+    assert "stored events" not in str(status["alarms"])
+
+    destination = cluster.directory / "destination"
+    result = call_transfer(cluster, destination, *PRUNE, check=False)
+    assert result.returncode == 1 and "--allow-lost-events" in result.stderr
+    assert not read_summary(cluster)["pruned"]
+    call_transfer(cluster, destination, *PRUNE, "--run", 1, "--allow-lost-events")
+    assert read_summary(cluster)["pruned"]
+    result = cluster.call("audit", destination, "--json", check=False)
+    assert "was lost before the transfer" in json.loads(result.stdout)["audit"]["errors"][0]
+    start_next_run(cluster)
+    assert "is retired" in call_transfer(cluster, destination, *PRUNE, "--retire").stdout
+
+
+def test_retire_no_run_that_lacks_a_raw_file(cluster, detector):
+    take_run_with_tail(cluster, detector)
+    destination = cluster.directory / "destination"
+    call_transfer(cluster, destination, *PRUNE)
+    start_next_run(cluster)
+    path = next(destination.glob("run-000001/raw/*/*.tvf"))
+    path.write_bytes(path.read_bytes()[:-8])
+    for options in ([], [*PRUNE, "--retire"]):
+        result = call_transfer(cluster, destination, "--run", 1, "--allow-removed-files", *options,
+                               check=False)
+        assert result.returncode == 1 and "is damaged" in result.stderr
+    path.unlink()
+    result = call_transfer(cluster, destination, *PRUNE, "--retire", check=False)
+    assert result.returncode == 1 and "--allow-removed-files" in result.stderr
+    assert "is retired" not in result.stdout
+    result = call_transfer(cluster, destination, *PRUNE, "--retire", "--allow-removed-files")
+    assert "is retired" in result.stdout
+
+
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_keep_run_open_until_a_filter_saves_the_tail(cluster, detector, gives_up):
+    start_run(cluster, detector, count_end=500, lost_event=500, fragment_end=600)
+    cluster.wait_for_status(lambda status: count_decided(status) == 500)
+    with cluster.pause_nodes("filter:0", "filter:1"):
+        status = cluster.wait_for_status(
+            lambda status: "readout:0-1 still saving raw fragments" in str(status["alarms"]))
+        assert status["state"] == "draining" and "talvik ctl mask" in str(status["alarms"])
+        if gives_up:
+            cluster.control("mask", "0-1")
+            cluster.wait_for_status(lambda status: status["state"] == "stopped")
+    wait_for_stop(cluster)
+    assert len(list_raw_fragments(cluster.data_directory)) == (0 if gives_up else SOURCE_COUNT * 99)
     check_lower_bound(cluster, cluster.data_directory)

@@ -436,6 +436,7 @@ Time Readout::send_status_if_due(Time now) {
   has_reported_lag_ =
       status_.resolved_below < std::exchange(status_fired_end_, manager_.get_status().fired_end);
   status_.capacity_end = capacity_end;
+  status_.has_raw_tail = manager_.get_status().is_count_final && !raw_.get_queue().is_empty();
   status_.gap_end = gap_end_;
   status_.run_time = run_clock_.get_run_time(now);
   status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();

@@ -60,6 +60,12 @@ bool is_run_in_progress(const ClusterStatus& status) {
   return status.state != RunState::kReady && status.state != RunState::kStopped;
 }
 
+std::vector<uint16_t> find_readouts_with_raw_tail(const ClusterStatus& status) {
+  return find_nodes_if(status.readouts, [&](const ReadoutReport& readout) {
+    return is_run_in_progress(status) && is_reporting(readout) && readout.status.has_raw_tail;
+  });
+}
+
 uint64_t count_events_in_flight(const ClusterStatus& status) {
   return status.triggered - std::min(status.triggered, count_decided_events(status));
 }

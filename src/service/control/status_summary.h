@@ -43,6 +43,8 @@ inline uint64_t count_decided_events(const ClusterStatus& status) {
   return status.counts.accepted + status.counts.rejected + status.counts.incomplete;
 }
 uint64_t count_events_in_flight(const ClusterStatus& status);
+/// Returns the readouts that have yet to save fragments beyond the final count of the open run.
+std::vector<uint16_t> find_readouts_with_raw_tail(const ClusterStatus& status);
 /// Returns the run's times, with `unreported_time` as dead time.
 TriggerInterval estimate_run_times(const ClusterStatus& status);
 /// The dead time of the run, over its time without pauses.

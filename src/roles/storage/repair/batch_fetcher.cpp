@@ -98,10 +98,15 @@ void BatchFetcher::record_failure(const Fetch& fetch) {
   const Placement& placement = fetch.placement;
   const bool is_lost = fetch.is_absent_on_other_holder || context_.is_down(*placement.other_holder);
   ++failures_.batch_count;
-  add_lost_events(is_lost ? failures_.lost_events : failures_.unknown_events,
-                  {fetch.key.run, *placement.other_holder, 1, std::max(placement.event_count, 1U),
-                   fetch.key.first_event + placement.first_index,
-                   fetch.key.first_event + placement.last_index});
+  LostEvents loss{fetch.key.run, *placement.other_holder, 1};
+  if (is_raw_batch(fetch.key.first_event)) {
+    loss.raw_batch_count = 1;
+  } else {
+    loss.event_count = std::max(placement.event_count, 1U);
+    loss.first_event = fetch.key.first_event + placement.first_index;
+    loss.last_event = fetch.key.first_event + placement.last_index;
+  }
+  add_lost_events(is_lost ? failures_.lost_events : failures_.unknown_events, loss);
 }
 
 void BatchFetcher::finish_surplus_probe(const Fetch& fetch) {

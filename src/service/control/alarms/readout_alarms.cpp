@@ -19,6 +19,11 @@ void check_presence(AlarmList& alarms) {
   alarms.add_group(alarms.get_outage_severity(), "readout_unreachable", Role::kReadout,
                    find_nodes(readouts, "unreachable"), "not reporting",
                    "Restart it or restore its network. Events wait until manager.source_timeout.");
+  alarms.add_group(Severity::kWarning, "raw_tail_unsaved", Role::kReadout,
+                   find_readouts_with_raw_tail(alarms.status),
+                   "still saving raw fragments: the run stops afterwards",
+                   "Keep it running. It needs a filter, and two storage nodes with free space. To "
+                   "discard those fragments, use `talvik ctl mask`.");
 }
 
 std::string create_mask_advice(const std::vector<ReadoutReport>& readouts) {

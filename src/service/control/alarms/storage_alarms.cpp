@@ -68,20 +68,27 @@ void check_data_loss(AlarmList& alarms) {
       const size_t other = loss.other_holder;
       LostEvents& known =
           losses_by_pair[{loss.run, std::min(index, other), std::max(index, other)}];
-      if (loss.event_count >= known.event_count) known = loss;
+      if (std::tie(loss.event_count, loss.batch_count) >=
+          std::tie(known.event_count, known.batch_count))
+        known = loss;
     }
   }
   if (losses_by_pair.empty()) return;
   std::map<RunNumber, LostEvents> losses_by_run;
   for (const auto& [key, loss] : losses_by_pair) losses_by_run[loss.run].add_events(loss);
   std::vector<std::string> texts;
-  for (const auto& [run, loss] : losses_by_run) {
-    if (texts.size() == kMaxListedRuns) {
-      texts.push_back(fmt::format("events of {} more runs", losses_by_run.size() - texts.size()));
+  for (size_t run_count = 0; const auto& [run, loss] : losses_by_run) {
+    if (run_count++ == kMaxListedRuns) {
+      texts.push_back(fmt::format("events of {} more runs", losses_by_run.size() - kMaxListedRuns));
       break;
     }
-    texts.push_back(fmt::format("{} stored events of run {}, from event {} to {}", loss.event_count,
-                                run, loss.first_event, loss.last_event));
+    if (loss.event_count > 0) {
+      texts.push_back(fmt::format("{} stored events of run {}, from event {} to {}",
+                                  loss.event_count, run, loss.first_event, loss.last_event));
+    }
+    if (loss.raw_batch_count > 0)
+      texts.push_back(
+          fmt::format("{} batches of raw fragments of run {}", loss.raw_batch_count, run));
   }
   const auto holder = static_cast<uint16_t>(std::get<1>(losses_by_pair.begin()->first));
   alarms.findings.push_back(
