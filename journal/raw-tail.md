@@ -89,4 +89,4 @@ and an omitted agreed trigger. Two scripts expected exactly 6,000 outcomes, whic
 | `miscounted_block_is_certain` | The same, `[last_trigger_leaves_nothing]` |
 | `restart_after_small_jump_adds_events` | `test_flag_blocks_and_add_no_event_after_counter_jump_without_records` |
 
-No tail of production size has been saved; the largest in a test has a few batches for each of two sources.
+[The attack](bugs/attack-raw-tail.md) saved two whole buffers of 493 MB. No tail of 400 readouts has been saved.
