@@ -119,4 +119,9 @@ Config load_config(const std::filesystem::path& path, const std::vector<std::str
   return config;
 }
 
+void copy_selection(Config& config, const Config& source) {
+  config.selection = source.selection;
+  config.scenario.selection = source.scenario.selection;
+}
+
 }  // namespace talvik

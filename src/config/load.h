@@ -51,4 +51,7 @@ size_t count_ports(const Config& config);
 /// Returns `scenario` with all nodes on this host. Its `text` is the cluster file.
 Config resolve_local_cluster(const Config& scenario, const LocalDeployment& deployment);
 
+/// Gives `config` the [selection] of `source`, with the keys of the built-in selection.
+void copy_selection(Config& config, const Config& source);
+
 }  // namespace talvik

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
-#include "config/scenario/reader.h"
+#include "config/load.h"
 
 namespace talvik {
 namespace {

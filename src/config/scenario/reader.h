@@ -32,8 +32,6 @@ void read_workload(TableReader& root, Config& config);
 void read_testbed(TableReader& root, const NodeTargets& node_targets, Config& config);
 
 void read_builtin_selection(TableReader& table, Config& config);
-/// Gives `config` the [selection] of `source`, with the keys of the built-in selection.
-void copy_selection(Config& config, const Config& source);
 void read_fault(TableReader& table, Config& config);
 
 /// Fails on the key "fraction" of `table` if the fractions of `entries` add up to more than 1.

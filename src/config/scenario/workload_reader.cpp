@@ -135,11 +135,6 @@ double get_sustained_rate(const GeneratorConfig& trigger) {
   return rate;
 }
 
-void copy_selection(Config& config, const Config& source) {
-  config.selection = source.selection;
-  config.scenario.selection = source.scenario.selection;
-}
-
 void read_builtin_selection(TableReader& table, Config& config) {
   BuiltinSelectionConfig& selection = config.scenario.selection = {};
   table.read_duration("create_time", selection.create_time);

@@ -87,6 +87,7 @@ void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
   visit("corrupt_fragments", readout.missing.corrupt);
   visit("desynchronized_fragments", readout.missing.desynchronized);
   visit("source_silent", readout.status.is_source_silent);
+  visit("has_raw_tail", readout.status.has_raw_tail);
   visit("source_message", readout.status.health.message);
   visit("plugin_name", readout.status.plugin_name);
   visit("plugin_version", readout.status.plugin_version);
