@@ -1,6 +1,7 @@
 #include "offline/query/queries.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "offline/query/statistics.h"
 #include "offline/reader/trigger_paths.h"
@@ -59,6 +60,18 @@ json query_file(const TriggerFile& file, RunNumber run, EventNumber event) {
   return format_trigger(run, event, time, time.luminosity_block);
 }
 
+/// Returns the luminosity blocks that may have a file, sorted. A damaged ledger can name any
+/// number, so the gaps between them are left out.
+std::vector<uint32_t> list_blocks(const TriggerFiles& files) {
+  const TriggerIndex& index = files.get_index();
+  std::set<uint32_t> blocks;
+  for (const auto& [block, checksum] : index.checksums) blocks.insert(block);
+  for (const auto& [block, totals] : index.released_totals) blocks.insert(block);
+  for (uint32_t block = index.count_blocks(), end = files.count_blocks(); block < end; ++block)
+    blocks.insert(block);
+  return {blocks.begin(), blocks.end()};
+}
+
 }  // namespace
 
 json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
@@ -81,16 +94,16 @@ json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
 }
 
 json query_trigger(const TriggerFiles& files, EventNumber event) {
+  const std::vector<uint32_t> blocks = list_blocks(files);
   // A binary search. Files are missing wherever the trigger ran on another disk.
-  uint32_t block = 0;
-  TriggerFile end_file;  // Of the block `end`, unless that follows the record.
-  for (uint32_t end = files.count_blocks(); block < end;) {
-    const uint32_t middle = block + (end - block) / 2;
-    uint32_t probe = middle;
-    TriggerFile file = files.read_file(probe);
-    while (file.chunks.empty() && probe > block) file = files.read_file(--probe);
+  TriggerFile end_file;  // Of `blocks[end]`, unless that follows the record.
+  for (size_t first = 0, end = blocks.size(); first < end;) {
+    const size_t middle = first + (end - first) / 2;
+    size_t probe = middle;
+    TriggerFile file = files.read_file(blocks[probe]);
+    while (file.chunks.empty() && probe > first) file = files.read_file(blocks[--probe]);
     if (file.chunks.empty() || file.chunks.back().interval.end_event <= event) {
-      block = middle + 1;
+      first = middle + 1;
     } else {
       end = probe;
       end_file = std::move(file);
