@@ -35,21 +35,21 @@ def test_prune_only_to_a_formatted_destination(cluster: Cluster, tmp_path: Path)
     assert read_summary(cluster)["pruned"]
 
 
-def test_adopt_only_a_recorded_destination_of_an_earlier_release(
+def test_adopt_only_a_destination_to_which_an_earlier_release_has_pruned(
         cluster: Cluster, tmp_path: Path) -> None:
     cluster.up()
-    take_run(cluster, 100)
-    recorded, unrecorded = tmp_path / "recorded", tmp_path / "unrecorded"
-    call_transfer(cluster, recorded, "--follow", "--run", 1)
-    call_transfer(cluster, unrecorded)
-    for path in (recorded, unrecorded):
-        (path / ".talvik-destination.pruning").unlink()  # Earlier releases lack this file.
-    call_transfer(cluster, unrecorded, "--follow", "--run", 1)
-    prune = ["transfer", "--config", cluster.config_path, *PRUNE]
-    assert "talvik format" in cluster.call(*prune, unrecorded, check=False).stderr
-    check_not_pruned(cluster)
-    cluster.call(*prune, recorded)
-    assert read_summary(cluster)["pruned"]
+    for _ in range(2):
+        take_run(cluster, 100)
+    pruned, followed = tmp_path / "pruned", tmp_path / "followed"
+    call_transfer(cluster, followed, "--follow", "--run", 2)  # It may be an empty mount point.
+    call_transfer(cluster, pruned, *PRUNE, "--run", 1)
+    for path in tmp_path.glob("*/.talvik-destination.pruning"):
+        path.unlink()  # Earlier releases lack this file.
+    prune = ["transfer", "--config", cluster.config_path, *PRUNE, "--run", 2]
+    assert "talvik format" in cluster.call(*prune, followed, check=False).stderr
+    assert not read_summary(cluster, 2)["pruned"]
+    cluster.call(*prune, pruned)
+    assert read_summary(cluster, 2)["pruned"]
 
 
 def test_name_each_run_that_a_destination_has_lost(cluster: Cluster, tmp_path: Path) -> None:

@@ -15,10 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kContinuationPrefix = ".talvik-continued-";
 constexpr const char* kRemovedRunsDirectory = ".talvik-removed-runs";
-/// Holds one of the two texts below. An earlier release did not write it.
 constexpr const char* kPruningFile = ".talvik-destination.pruning";
-constexpr std::string_view kPruningAllowed = "allowed\n";
-constexpr std::string_view kPruningRefused = "refused\n";
 
 std::vector<std::string> list_path_spellings(const fs::path& path) {
   std::vector<std::string> spellings;
@@ -49,30 +46,20 @@ void check_recorded_identity(const fs::path& path, const DestinationTable& recor
   }
 }
 
-/// Returns `std::nullopt` unless `path` is formatted, or an earlier release has recorded it.
-std::optional<Destination> find_formatted(const fs::path& path, const DestinationTable& recorded) {
+/// Throws std::runtime_error unless `path` is formatted, or an earlier release has pruned to it. An
+/// identity alone permits nothing, because a transfer also gives one to an empty mount point.
+Destination open_formatted(const fs::path& path, const DestinationTable& recorded) {
   const std::optional<DestinationId> id = read_destination_id(path);
-  if (!id) return std::nullopt;
-  const std::optional<std::string> text = read_file_if_exists(path / kPruningFile);
-  if (text ? text != kPruningAllowed : recorded.find_by_id(*id) == nullptr) return std::nullopt;
-  const Destination destination{path, *id};
+  const auto* known = id ? recorded.find_by_id(*id) : nullptr;
+  if (!id || !(fs::exists(path / kPruningFile) || (known != nullptr && !known->runs.empty()))) {
+    throw std::runtime_error(fmt::format(
+        "pruning needs a formatted destination, but {0} is none; check that its disk is "
+        "mounted, and if that disk is new, run `talvik format --destination {0}`",
+        path.string()));
+  }
+  Destination destination{path, *id};
   destination.check_identity();  // Both files must be of one disk.
   return destination;
-}
-
-Destination open_formatted(const fs::path& path, const DestinationTable& recorded) {
-  if (const auto destination = find_formatted(path, recorded)) return *destination;
-  throw std::runtime_error(
-      fmt::format("pruning needs a formatted destination, but {0} is none; check that its disk is "
-                  "mounted, and if that disk is new, run `talvik format --destination {0}`",
-                  path.string()));
-}
-
-/// The directory may be an empty mount point, so its identity must never permit pruning.
-Destination open_or_create(const fs::path& path, const DestinationTable& recorded) {
-  if (const auto destination = find_formatted(path, recorded)) return *destination;
-  claim_file(path / kPruningFile, kPruningRefused);
-  return create_destination(path);
 }
 
 /// True if `other` is also reachable within the mount of `destination`.
@@ -208,18 +195,18 @@ Destination create_destination(const fs::path& path) {
 
 Destination format_destination(const fs::path& path) {
   Destination destination = create_destination(path);
-  replace_file(path / kPruningFile, kPruningAllowed);
+  replace_file(path / kPruningFile, "");
   return destination;
 }
 
 Destination open_parent_destination(const fs::path& path, const DestinationTable& recorded) {
   const fs::path parent = fs::path(list_path_spellings(path).back()).parent_path();
   check_recorded_identity(parent, recorded, ", or copy to another path");
-  const std::optional<Destination> destination = find_formatted(parent, recorded);
-  if (destination && count_file_systems({parent, path}) == 1) return *destination;
+  // If `path` is a mount point, the parent is on another disk.
+  if (count_file_systems({parent, path}) == 1) return open_formatted(parent, recorded);
   throw std::runtime_error(fmt::format(
-      "pruning needs a subdirectory of a formatted destination, but {} is none; check that its "
-      "disk is mounted, and if that disk is new, run `talvik format --destination MOUNT_POINT`",
+      "pruning needs a subdirectory of a formatted destination, but {0} is a mount point; run "
+      "`talvik format --destination {0}`, and copy to a subdirectory",
       path.string()));
 }
 
@@ -231,7 +218,8 @@ std::vector<Destination> open_destinations(const TransferOptions& options,
   std::vector<Destination> destinations;
   destinations.reserve(options.destinations.size());
   for (const fs::path& path : options.destinations)
-    destinations.push_back((options.prune ? open_formatted : open_or_create)(path, recorded));
+    destinations.push_back(options.prune ? open_formatted(path, recorded)
+                                         : create_destination(path));
   // After the identities, because the rules say nothing about an empty mount point.
   if (options.prune) check_pruning_rules(options);
   if (options.prune && !options.is_redundant) check_two_file_systems(destinations);
