@@ -2,7 +2,8 @@
 
 Eight known bugs had one cause. Before a step that cannot be undone, the code asked whether an absent thing *probably* mattered.
 The rule now: each item in the ledger answers, or the operator gives it up by name, and that is committed first. The tests named
-here failed on 35c09291, unless the text says otherwise.
+here failed on 35c09291, unless the text says otherwise. [The attack](bugs/attack-irreversible-steps.md) has since changed the adoption of
+destinations and the probes, and corrects the claim about the late prune.
 
 ## restore-log
 
