@@ -32,7 +32,7 @@ void check_presence(AlarmList& alarms) {
                    "Restart it. After storage.timeout, its events are copied to other nodes.");
   alarms.add_group(severity, "storage_down", Role::kStorage, find_nodes(nodes, "down"), "down",
                    are_all_copies_verified(alarms.status)
-                       ? "Restart or replace it; an empty disk is fine."
+                       ? "Restart or replace it; an empty disk is fine after `talvik format`."
                        : "Restart it, and keep its disk, even if it needs another one: that disk "
                          "may hold the last copy of some events.");
   alarms.add_group(Severity::kWarning, "retirement_deferred", Role::kStorage,
