@@ -64,6 +64,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 ## Selection and menus
 
 - [builtin-selection](builtin-selection.md): The cost and the statistics of the built-in selection
+- [rules-instead-of-guesses](rules-instead-of-guesses.md): What the six rules that replaced guesses cost
 - [overhead](overhead.md): Measuring the overhead, and the stages of late events
 - [selection-pool](selection-pool.md): The selection pool
 - [selection-runtime](selection-runtime.md): A selection that runs as a program must also run in a worker
