@@ -46,7 +46,7 @@ class RunClockRace : public Race {
   }
 
   /// The run lacks at most the outage, and all its time before the first event is unmeasured.
-  void check_unmeasured_start() {
+  void check_unmeasured_start(Duration max_clock_start_time = 1100ms) {
     EXPECT_GT(get_omitted_time(), 0ns);
     EXPECT_LT(get_omitted_time(), 2500ms);
     finish_test();
@@ -54,7 +54,7 @@ class RunClockRace : public Race {
     ASSERT_FALSE(blocks.empty());
     EXPECT_EQ(blocks.front().luminosity_block, 0);
     EXPECT_EQ(blocks.front().dead_times.front().cause, BusyCause::kUnmeasured);
-    EXPECT_LE(blocks.back().start_time, 1100ms);
+    EXPECT_LE(blocks.back().start_time, max_clock_start_time);
   }
 
   std::vector<TriggerInterval> list_unmeasured_blocks() {
@@ -108,6 +108,30 @@ TEST_P(RunClockRace, MarkOutageOfAllWitnessesDuringStartAsUnmeasured) {
   finish_first_run();
   lose_power_during_start({Role::kTrigger, Role::kManager, Role::kReadout});
   check_unmeasured_start();
+}
+
+TEST_P(RunClockRace, MarkOutageDuringStartAlthoughTriggerLosesItsFirstRecord) {
+  finish_first_run();
+  bool has_clock_started = false;
+  cluster->on_send = [&](const Message& message) {
+    const auto records = message.decode_as<TriggerRecords>();
+    if (!records || records->run != 2 || !records->run_time) return;
+    if (std::exchange(has_clock_started, true)) return;
+    // The managers get the run clock, but no totals.
+    cluster->get_network().should_delay = [](const Message& other) {
+      return other.type == TriggerStatus::kType;
+    };
+    simulator.schedule(20ms, [this] { cluster->stop_node(kTriggerId, StopMode::kEmptyDisk); });
+    simulator.schedule(50ms, [this] {
+      for (const NodeId node : cluster->get_nodes())
+        cluster->get_network().break_connection(kTriggerId, node, 1ms);
+      cluster->get_network().should_delay = nullptr;
+      cluster->start_node(kTriggerId);
+    });
+  };
+  lose_power_during_start({Role::kTrigger, Role::kManager, Role::kReadout});
+  cluster->on_send = nullptr;
+  check_unmeasured_start(2200ms);  // Each of the two processes may wait for 1 s.
 }
 
 TEST_P(RunClockRace, MarkUndatedPauseAlthoughManagersRegainRunClock) {

@@ -127,7 +127,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
     run_.record.release_committed(control);
     // A readout may yet tell a restarted manager when the run was started.
     const bool awaits_witness =
-        is_start_unmeasured(now) && run_.start_age.get_run_time(now) < kRunStartTimeout;
+        is_start_unmeasured() && run_.start_age.get_run_time(now) < kRunStartTimeout;
     if (!run_.driver && !awaits_witness) create_driver(now);
   } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
     spdlog::error("another trigger process has taken over run={}", run_.number);
@@ -199,9 +199,8 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
 }
 
 // True if all managers and readouts have restarted before the record began.
-bool Trigger::is_start_unmeasured(Time now) const {
-  return !run_.is_start_age_measured && !run_.previous_clock.get_run_time(now) &&
-         run_.record.get_open_block().end_time == 0ns;
+bool Trigger::is_start_unmeasured() const {
+  return !run_.is_start_age_measured && run_.record.get_open_block().end_time == 0ns;
 }
 
 void Trigger::create_driver(Time now) {
@@ -342,7 +341,7 @@ void Trigger::poll_device(Time now) {
     flush_time_ = now + settings_.tick;
     driver.flush_chunk();
   }
-  if (!had_clock && driver.get_run_time(now) && is_start_unmeasured(now))
+  if (!had_clock && driver.get_run_time(now) && is_start_unmeasured())
     run_.classifier.set_unmeasured_end(*driver.get_run_time(now));
   record_chunks(driver.find_pauses(conditions, now), cause);
   const bool is_busy =

@@ -83,7 +83,7 @@ class Trigger final : public Node {
   void add_span(TriggerSpan span);
   void take_spans();
   void request_announcements(SourceId source);
-  bool is_start_unmeasured(Time now) const;
+  bool is_start_unmeasured() const;
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
