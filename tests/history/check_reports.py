@@ -30,8 +30,16 @@ def check_recorded_fraction(history, run, report):
     reported = {"recorded": report["recorded_fraction"],
                 **{name: causes.pop(name, 0) for name in ("incomplete", "masked")},
                 "vetoed": sum(causes.values())}
-    if report["uncounted_time_s"]:
-        uncounted_share = report["uncounted_time_s"] / report["duration_s"]
+    # Only hardware can have dead time in which it counts no vetoes.
+    uncounted_time = run.progress.get(max(run.progress, default=0), {}).get("uncounted_time", 0)
+    limit = sum_dead_time(run.luminosity_blocks) if run.has_hardware else 0
+    expected_time = (uncounted_time + run.get_correction("start_delay")) / 1e9
+    if uncounted_time > limit or abs(report["uncounted_time_s"] - expected_time) > 1e-6:
+        history.report("reports", f"run={run.number} has uncounted_time_s="
+                                  f"{report['uncounted_time_s']}; the ledger has {expected_time}, "
+                                  f"and allows {limit / 1e9}")
+    elif expected_time:
+        uncounted_share = expected_time / report["duration_s"]
         reported["vetoed"] -= uncounted_share
         reported = {name: share / (1 - uncounted_share) for name, share in reported.items()}
     if any(abs(reported[name] * counts.total() - counts[name]) > 0.01 for name in reported):

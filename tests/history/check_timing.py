@@ -111,10 +111,12 @@ def check_run_origin(history, run):
     commit_time = get_commit_deadline(history, run.start["sequence"])
     if run.origin_unix_ns is None or commit_time == math.inf:
         return
-    # After a restart of the trigger, the first block can declare an outage of unknown length.
+    # After a restart of the trigger, the first block can declare an outage of unknown length. The
+    # run clock then counts from the last takeover.
     if list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS) and any(
             map(has_unmeasured_time, run.luminosity_blocks[:1])):
-        return
+        epochs = [entry["epoch"] for entry in history.ledger[:run.luminosity_blocks[0]["sequence"]]]
+        commit_time = max(commit_time, get_commit_deadline(history, epochs.index(epochs[-1]) + 1))
     delay = (get_origin_deadline(history, run) - commit_time
              - (run.get_correction("start_delay") + run.get_correction("start_paused_time")) / 1e9)
     allowed_time = get_allowed_start_time(history, run, commit_time, delay)
@@ -124,8 +126,16 @@ def check_run_origin(history, run):
                                      f"its start explains {allowed_time:.3f} s")
 
 
+def check_unmeasured_time(history, run):
+    """Without a fault, a continuous clock measures the whole run."""
+    if any(map(has_unmeasured_time, run.luminosity_blocks)) and not any(
+            run.number in history.list_fault_runs(fault) for fault in history.faults):
+        history.report("wall_clock", f"run={run.number} has unmeasured time without a fault")
+
+
 def check_timing(history):
     check_observed_latencies(history)
     for run in history.runs.values():
         check_sync_before_commit(history, run)
         check_run_origin(history, run)
+        check_unmeasured_time(history, run)

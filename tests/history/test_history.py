@@ -274,6 +274,11 @@ class Tamperer:
         for seen in rows:
             seen["origin_unix_ns"] += 300_000_000
 
+    def tamper_unmeasured_time_without_fault(self):
+        self.faults.clear()
+        self.list_records("luminosity_block")[0]["dead_times"].append(
+            {"role": 25, "index": 65535, "duration": 1})
+
     def tamper_outage_as_pause(self):
         self.list_records("luminosity_block")[0]["paused_time"] += 10**11
 
@@ -470,6 +475,7 @@ EXPECTED_CHECKS = {
     "pruned_run_with_files": "no_extra_copy", "unrequested_prune": "commands",
     "one_prescaled_event": "verdicts", "short_run_after_separate_kills": "run_length",
     "null_time_of_recorded_trigger": "reported_outcomes", "damage_in_truncated_file": "format",
+    "unmeasured_time_without_fault": "wall_clock",
     "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
     "outage_as_time_after_stop": "wall_clock", "pause_as_dead_time": "wall_clock",
     "invented_start_delay": "wall_clock", "invented_start_pause": "wall_clock",
@@ -499,7 +505,7 @@ def test_parallel_check_equals_serial_check(overloaded_run):
 
 
 @pytest.mark.parametrize("member", ["accepted", "late", "dead_time_fraction", "latency_ms",
-                                    "recorded_fraction"])
+                                    "recorded_fraction", "uncounted_time_s"])
 def test_checker_rejects_tampered_report(overloaded_run, member):
     history = check_history(*load_history(overloaded_run[0]))
     report = read_report(overloaded_run[0] / "report.json")

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from client import FINAL_OUTCOMES
 from declaration_checks import DECLARATION_CHECKS
 from feature_checks import FEATURE_CHECKS
-from history_checks import HISTORY_CHECKS, has_unmeasured_start
+from history_checks import HISTORY_CHECKS, find_omitted_outage_end
 from workload import DESYNCHRONIZED_SOURCE, PATHS, RATE_HZ, SOURCE_TIMEOUT_S
 
 MILLISECOND = 1_000_000
@@ -592,6 +592,7 @@ class Checker:
         state_sequences = [
             entry.sequence for entry, _ in self.ledger["state"] + self.ledger["start"]
         ]
+        outage_ends = {run: find_omitted_outage_end(self, run) for run in self.runs}
         power_losses = {
             row.run: row.monotonic_ns
             for row in self.record.hardware_rows
@@ -613,12 +614,10 @@ class Checker:
             if previous and status["state"] == "running":
                 if any(previous["sequence"] < s <= status["sequence"] for s in state_sequences):
                     interval_counts[status["run"]] += 1
-                else:
+                elif previous["received_ns"] >= outage_ends.get(status["run"], 0):
                     running_times[status["run"]] += status["received_ns"] - previous["received_ns"]
             previous = status
         for run in self.runs:
-            if has_unmeasured_start(self, run):
-                continue
             accounted = sum(block.end - block.start - block.paused for block in self.blocks[run])
             self.counts["wall_time_runs"] += 1
             # docs/failures.md: a run begins when its nodes are ready, if that takes at most 1 s.

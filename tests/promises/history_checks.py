@@ -154,13 +154,11 @@ def check_run_clock(checker):
             not start
             or not blocks
             or any(row.kind == "power_loss" for row in checker.record.hardware_rows)
-            or has_unmeasured_start(checker, run)
         ):
             continue
         duration = checker.runs[run].duration or math.inf
-        expected = (
-            min(duration, stop["lower_ns"] - start["upper_ns"] - SECOND) if stop else duration
-        )
+        start_ns = max(start["upper_ns"], find_omitted_outage_end(checker, run))
+        expected = min(duration, stop["lower_ns"] - start_ns - SECOND) if stop else duration
         checker.counts["run_lengths"] += 1
         if expected < math.inf and blocks[-1].end < expected - 100 * MILLISECOND:
             message = (
@@ -814,13 +812,27 @@ def check_alarms(checker):
                         )
 
 
-def has_unmeasured_start(checker, run):
-    """docs/luminosity.md: such a run declares that it omits an outage of unknown length."""
-    return any(
-        reason == UNMEASURED_REASON
-        for block in checker.blocks[run][:1]
-        for reason, _, _ in block.dead_times
-    )
+def has_unmeasured_time(block):
+    return any(reason == UNMEASURED_REASON for reason, _, _ in block.dead_times)
+
+
+def find_omitted_outage_end(checker, run):
+    """docs/luminosity.md: a run whose first block has unmeasured time may omit an outage of the
+    managers. Returns when the client saw the last takeover before that block, and otherwise 0."""
+    for entry, block in checker.ledger["luminosity"]:
+        if (block.run, block.index) == (run, 0) and has_unmeasured_time(block):
+            statuses = checker.record.statuses
+            return min((s["received_ns"] for s in statuses if s["epoch"] >= entry.epoch), default=0)
+    return 0
+
+
+def check_unmeasured_time(checker):
+    """Without a fault, a continuous clock measures the whole run."""
+    if checker.record.faults or "fault" in checker.record.settings:
+        return
+    for block in (block for blocks in checker.blocks.values() for block in blocks):
+        if has_unmeasured_time(block):
+            checker.add_violation("T2 unmeasured", f"{block} has unmeasured time without a fault")
 
 
 def check_blame(checker):
@@ -908,7 +920,7 @@ def summarize_block(checker, block):
         and not summary["selection_errors"]
         and uncertain_count <= 0.001 * len(outcomes)
         and progress.uncertain_time <= 0.001 * active_time
-        and all(reason != UNMEASURED_REASON for reason, _, _ in block.dead_times)
+        and not has_unmeasured_time(block)
         and not progress.count_flags
     )
     return summary, bool(is_good)
@@ -1082,6 +1094,15 @@ def check_documents(checker):
                     )
 
 
+def get_uncounted_time(checker, run):
+    """Returns the ledger's dead time without a count of vetoes. Only hardware can have any."""
+    blocks = checker.blocks[run]
+    if not blocks or not checker.record.hardware_rows:
+        return 0
+    progress = checker.progress[run, blocks[-1].index]
+    return progress.start_delay + min(progress.uncounted_time, sum(map(get_dead_time, blocks)))
+
+
 def check_reports(checker):
     """The audit's recorded fraction, latency quantiles and late events equal those that the ledger
     gives."""
@@ -1092,8 +1113,8 @@ def check_reports(checker):
             offered := len(outcomes) + sum(block.vetoed for block in checker.blocks[run])
         ) and report["recorded_fraction"] is not None:
             expected = sum(not outcome.missing for outcome in outcomes.values()) / offered
-            if report["uncounted_time_s"]:
-                expected *= 1 - report["uncounted_time_s"] / report["duration_s"]
+            if uncounted_time := get_uncounted_time(checker, run):
+                expected *= 1 - uncounted_time / SECOND / report["duration_s"]
             total = report["recorded_fraction"] + sum(report["unrecorded_by_cause"].values())
             checker.counts["recorded_fractions"] += 1
             if (
@@ -1147,6 +1168,7 @@ def check_reports(checker):
 HISTORY_CHECKS = (
     index_records,
     check_run_clock,
+    check_unmeasured_time,
     check_pauses,
     check_generator_vetoes,
     check_hardware_blocks,
