@@ -398,6 +398,13 @@ def check_ledger_order(checker):
             checker.add_violation("R7 receipt", f"{receipt} covers {count} kept events")
 
 
+def list_allowed_blocks(checker, key, sequence):
+    """An event without a time has the block None until the archive has the end of its block."""
+    block = find_block(checker, key)
+    entry = next(entry for entry, item in checker.ledger["luminosity"] if item is block)
+    return [block.index] + [None] * (sequence < entry.sequence)
+
+
 def check_contexts(checker):
     """Selections, stored events and answers have the event's own time, block and type."""
 
@@ -442,9 +449,8 @@ def check_contexts(checker):
             continue
         if answer.get("trigger_time_s") is not None:
             check_context(key, "the API", answer["luminosity_block"], answer["trigger_type"])
-        elif (
-            "luminosity_block" in answer
-            and answer["luminosity_block"] != find_block(checker, key).index
+        elif "luminosity_block" in answer and answer["luminosity_block"] not in (
+            list_allowed_blocks(checker, key, answer["archived_sequence"])
         ):
             checker.add_violation(
                 "M2 block", f"{answer}; the ledger has {find_block(checker, key).index}"
@@ -503,6 +509,15 @@ def check_undecided_answers(checker):
                 )
             if document["code"] == 410 and run > retired_run:
                 checker.add_violation("C11 unknown_run", f"{document}, but the run is not retired")
+
+
+def is_being_added(checker, node, time_ns):
+    """The first reload of the feature "membership" adds a filter, and the second a storage node."""
+    settings = checker.record.settings
+    added = [f"filter:{settings['cluster.filters']}"]
+    added.append(f"storage:{settings['cluster.storage_nodes']}")
+    faults = checker.record.faults
+    return node in added[sum(f["action"] == "reload" and f["end_ns"] < time_ns for f in faults):]
 
 
 def check_statuses(checker):
@@ -576,6 +591,7 @@ def check_statuses(checker):
                     status["run"]
                     and "fault" not in checker.record.settings
                     and node not in checker.record.retired_nodes
+                    and not is_being_added(checker, node, status["sent_ns"])
                     and not find_faults(checker, 0, status["received_ns"], [node])
                 ):
                     checker.add_violation(
@@ -781,6 +797,9 @@ def check_alarms(checker):
         "storage": {"storage_unreachable", "storage_down"},
         "readout": {"readout_unreachable", "readout_down", "masked_readout_down"},
     }
+    takeover_times = {}
+    for status in checker.record.statuses:
+        takeover_times.setdefault(status["epoch"], status["received_ns"])
     has_drains = any(command["command"] == "drain" for command in checker.record.commands)
     for fault in checker.record.faults if "fault" not in checker.record.settings else []:
         role = fault["nodes"][0].split(":")[0]
@@ -805,7 +824,10 @@ def check_alarms(checker):
                     other["nodes"][0].startswith(("manager", "etcd")) for other in own_faults
                 ):
                     checker.counts["required_alarms"] += 1
-                    if not codes[role] & {code for code, _ in status["alarms"]}:
+                    # docs/operations.md: a new manager shows a notice while it listens.
+                    is_new = status["sent_ns"] < takeover_times[status["epoch"]] + 3 * SECOND
+                    expected = codes[role] | ({"health_unknown"} if is_new else set())
+                    if not expected & {code for code, _ in status["alarms"]}:
                         checker.add_violation(
                             "C14 absent_alarm",
                             f"{describe_faults([fault], status['sent_ns'])}: {status['alarms']}",
@@ -1058,7 +1080,8 @@ def check_documents(checker):
         if summary and file.quality[:3] != (
             summary["selection_errors"],
             round(summary["uncertain_live_time_s"] * SECOND),
-            summary["uncertain_events"],
+            summary["uncertain_events"]
+            | checker.progress[file.run, file.block.index].count_flags << 56,
         ):
             checker.add_violation(
                 "T16 stream_quality",
