@@ -69,6 +69,9 @@ trigger. With a paused trigger it took 10.3 s before.
 - I first seeded the first chunk's checksum with `run_id`. With that chunk damaged and nothing committed, all later chunks were
   discarded. Each chunk now has `run_id`.
 - The trigger read the previous block's file for the end of the run. On a lost run's disk, that would end the new run.
+- The copier first counted a run whose index it could not read as uncopied. After the loss of one ledger file on every node, the cluster
+  never settled again (`test_list_the_other_runs_if_one_has_lost_a_ledger_file_before_its_summary`). It now copies the files of a stopped
+  run that the remaining entries can verify. A retired disk is not released meanwhile, because it may have the other files.
 - I first copied a block as soon as the next one had progress. The simulator showed why that is too early; see below.
 
 ## Triggers that the generator never sent

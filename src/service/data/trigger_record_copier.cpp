@@ -97,6 +97,7 @@ void TriggerRecordCopier::update_runs(const Ledger& ledger) {
   for (RunNumber number = summary.retention.last_retired_run + 1; number <= summary.run; ++number) {
     const auto run = runs_.find(number);
     if (run != runs_.end() && run->second.is_stopped) continue;
+    const bool is_open = number == summary.run && summary.state != RunState::kStopped;
     try {
       // The shared index has read most entries of the last run, also once another has started.
       if (number == summary.run || run != runs_.end()) {
@@ -104,18 +105,40 @@ void TriggerRecordCopier::update_runs(const Ledger& ledger) {
       } else {
         update_run(ledger, ledger.read_run_index(number));
       }
-      const bool is_open = number == summary.run && summary.state != RunState::kStopped;
-      if (runs_.contains(number) && (is_open || runs_.at(number).is_stopped)) continue;
     } catch (const std::runtime_error& error) {
       log_failure(number, error);
+      if (is_open) {
+        first_unread_run_ = std::min(first_unread_run_, number);
+      } else if (run == runs_.end() || !run->second.is_partial) {
+        add_partial_run(ledger, number);
+      }
     }
-    first_unread_run_ = std::min(first_unread_run_, number);
+    const auto updated = runs_.find(number);
+    if (updated == runs_.end() ||
+        !(is_open || updated->second.is_stopped || updated->second.is_partial)) {
+      first_unread_run_ = std::min(first_unread_run_, number);
+    }
   }
+}
+
+void TriggerRecordCopier::add_partial_run(const Ledger& ledger, RunNumber number) {
+  TriggerIndex index{number};
+  try {
+    index = read_trigger_index(ledger, number);
+  } catch (const std::runtime_error& error) {
+    log_failure(number, error);  // Without its RunStart, no file of the run can be verified.
+  }
+  const uint32_t block_count = index.count_blocks();
+  tasks_.erase(tasks_.lower_bound({number, 0}), tasks_.lower_bound({number + 1, 0}));
+  for (uint32_t block = 0; block < block_count; ++block) tasks_[{number, block}] = {};
+  runs_[number] = {.index = std::make_shared<const TriggerIndex>(std::move(index)),
+                   .final_block_count = block_count,
+                   .is_partial = true};
 }
 
 void TriggerRecordCopier::update_run(const Ledger& ledger, const RunIndex& index) {
   const auto known = runs_.find(index.start.run);
-  const Run run = known != runs_.end() ? known->second : Run{};
+  const Run run = known != runs_.end() && !known->second.is_partial ? known->second : Run{};
   auto files =
       std::make_shared<const TriggerIndex>(create_trigger_index(ledger, index, run.index.get()));
   auto block_count = std::max<uint32_t>(index.luminosity_blocks.size(), run.final_block_count);
@@ -228,7 +251,10 @@ void TriggerRecordCopier::publish_progress(const LedgerSummary& summary) {
     first_uncopied_run = std::min(first_uncopied_run, position.first);
     lacks_last_run |= position.first == summary.run;
   }
-  const bool is_complete = first_uncopied_run > summary.run && !has_scrub;
+  // A complete check releases a retired disk, which may have the only files of a partial run.
+  const bool has_partial_run =
+      std::ranges::any_of(runs_, [](const auto& pair) { return pair.second.is_partial; });
+  const bool is_complete = first_uncopied_run > summary.run && !has_scrub && !has_partial_run;
   const bool is_open = summary.run > 0 && summary.state != RunState::kStopped;
   const std::lock_guard lock(mutex_);
   copy_deadline_ = kNever;

@@ -39,6 +39,7 @@ class TriggerRecordCopier {
     std::shared_ptr<const TriggerIndex> index;
     uint32_t final_block_count = 0;
     bool is_stopped = false;  ///< The other members no longer change.
+    bool is_partial = false;  ///< `index` lacks the entries of a lost ledger file.
   };
 
   /// A final file of which this node is not known to have the original.
@@ -60,6 +61,8 @@ class TriggerRecordCopier {
 
   void update_runs(const Ledger& ledger);
   void update_run(const Ledger& ledger, const RunIndex& index);
+  /// Creates the tasks of a stopped run from those of its ledger entries that can be read.
+  void add_partial_run(const Ledger& ledger, RunNumber number);
   void reopen_tasks(const LedgerSummary& summary);
   /// Works on the tasks that are kNew or kScrub, for a limited time.
   void copy_from_trigger();
