@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -320,8 +321,18 @@ def fill_ledger_files(cluster, file_count):
         get_active_origin(cluster.wait_for_status(bool)) + "/v1/commands",
         json.dumps({"command": "undrain", "target": "filter:0"}).encode(),
         {"Content-Type": "application/json", "Authorization": f"Bearer {read_token(cluster)}"})
+
+    def submit_command():
+        try:
+            OPENER.open(request, timeout=TIMEOUT_SECONDS).close()
+        except urllib.error.HTTPError as error:
+            if error.code != 503:  # On a loaded host, a commit can exceed the server's timeout.
+                raise
+            return False
+        return True
+
     while not list(cluster.data_directory.glob(f"storage-*/ledger/*/{file_count:09}.tvl")):
-        OPENER.open(request, timeout=TIMEOUT_SECONDS).close()
+        wait_until(submit_command)
     stop_run(cluster)
 
 
