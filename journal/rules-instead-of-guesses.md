@@ -26,7 +26,7 @@ The large deletions that the review counted need other decisions: a trigger with
 
 ## An independent attack on each rule was necessary
 
-A second model, which had written none of the code, attacked each rule after its tests passed. The attacks on counts, disks, trigger files, irreversible steps and menus
+A second model, which had written none of the code, attacked each rule after its tests passed. The attacks on counts, time, disks, trigger files, irreversible steps and menus
 each found losses or wrong answers, [some of them new](bugs/). The worst kept 20 of 30 acknowledged log entries: a copied directory had the id of its original, and
 the test that would have shown it had been dropped as obsolete with the mount logic. The attacks added over 400 lines and removed none on balance.
 

@@ -406,10 +406,11 @@ void LedgerState::apply(const PrescaleChange& change) {
 }
 
 void LedgerState::apply(const ConditionsRecord& record) {
-  const auto known = std::ranges::equal_range(conditions, record.luminosity_block, {},
-                                              &ConditionsRecord::luminosity_block);
-  if (known.empty() || (known.size() == 1 && known.front().version != record.version))
-    conditions.insert(known.end(), record);
+  const auto get_block = &ConditionsRecord::luminosity_block;
+  const auto first = std::ranges::lower_bound(conditions, record.luminosity_block, {}, get_block);
+  const auto end = std::ranges::upper_bound(conditions, record.luminosity_block, {}, get_block);
+  if (first == end || (end - first == 1 && first->version != record.version))
+    conditions.insert(end, record);
 }
 
 void LedgerState::apply(const PrescaleDelay& delay) {
