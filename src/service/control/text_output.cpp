@@ -171,6 +171,7 @@ std::string format_event_text(const std::string& document) {
   }
   if (event.contains("stages_s")) {
     std::vector<std::string> stages;
+    stages.reserve(kLatencyStageNames.size());
     for (const std::string_view name : kLatencyStageNames)
       stages.push_back(
           fmt::format("{} {:.1f}", name, event["stages_s"].value(std::string(name), 0.0) * 1e3));
