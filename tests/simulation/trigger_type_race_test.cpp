@@ -117,21 +117,23 @@ TEST_P(TriggerTypeRace, MeasureRateOfTypeThatOftenReachesItsLimit) {
   stop_run();
   get_hardware().types = {std::vector<TypeFraction>{{kCalibrationType, 1}}, 0};
   start_run(*cluster);
-  simulator.run_for(10s);
-  if (GetParam() % 3 == 1) cluster->get_process(kTriggerId).pause();
-  if (GetParam() % 3 == 2) get_hardware().loss_probability = 1;
-  simulator.run_for(3s);
-  if (GetParam() % 3 == 1) cluster->get_process(kTriggerId).resume();
-  get_hardware().loss_probability = 0;
-  simulator.run_for(10s);
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    simulator.run_for(10s);
+    if (GetParam() % 3 == 1) cluster->get_process(kTriggerId).pause();
+    if (GetParam() % 3 == 2) get_hardware().loss_probability = 1;
+    simulator.run_for(3s);
+    if (GetParam() % 3 == 1) cluster->get_process(kTriggerId).resume();
+    get_hardware().loss_probability = 0;
+    simulator.run_for(10s);
+  }
   stop_run();
   Duration live_time =
       -get_records<TriggerProgress>().back().corrections.type_dead_times.at(0).duration;
   for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
     if (block.run == 2) live_time += get_live_time(block.interval);
   }
-  // Each trigger needs 5 ms, with a statistical error of 0.15 ms. This hardware only answers polls,
-  // so the run clock dates each grant about 1 ms too early.
+  // Each trigger needs 5 ms. The statistical error is 0.33 ms for one cycle and 0.17 ms for four.
+  // This hardware only answers polls, so the run clock dates each grant about 1 ms too early.
   const Duration mean_time = live_time / static_cast<int64_t>(count_triggers(kCalibrationType));
   EXPECT_GT(mean_time, 4500us);
   EXPECT_LT(mean_time, 6500us);

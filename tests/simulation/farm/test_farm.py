@@ -4,6 +4,7 @@ import dataclasses
 import json
 import math
 import os
+import statistics
 import subprocess
 
 import pytest
@@ -49,9 +50,13 @@ def test_overloaded_farm_decides_at_its_capacity(run_simulator, bottleneck, chan
     farm = dataclasses.replace(IDLE_FARM, **changes)
     name, capacity = find_bottleneck(farm)
     assert name == bottleneck
-    report = parse_report(run_simulator(farm, 1.5 * capacity))
-    assert 0.85 < report["decided_hz"] / capacity < 1.03
-    assert report["missed"]
+    # With a full uplink, the ratio of one seed has a standard deviation of 0.033 around 0.87.
+    seed_count = 32 if bottleneck == "uplink" else 1
+    reports = [parse_report(run_simulator(farm, 1.5 * capacity, "--set", f"seed={seed}"))
+               for seed in range(1, seed_count + 1)]
+    ratios = [report["decided_hz"] / capacity for report in reports]
+    assert statistics.mean(ratios) > 0.85 and max(ratios) < 1.03
+    assert all(report["missed"] for report in reports)
 
 
 def test_search_is_repeatable_and_stays_below_the_capacity(run_simulator):
