@@ -11,7 +11,6 @@ const MAX_LOG_ENTRIES = 200;
 const RUNS_PER_PAGE = 20;
 const REFRESH_INTERVAL_MS = 5000;
 const LATENCY_POLL_INTERVAL_MS = 1000;
-const STAGES = ["assignment", "build", "slot_wait", "selection", "storage", "report", "commit"];
 const COUNT_NAMES = ["triggered", "accepted", "rejected", "incomplete", "vetoed"];
 
 let currentRun = 0;
@@ -159,9 +158,6 @@ function describeEvent(event) {
   const details = {
     "luminosity block": event.luminosity_block === undefined ? [] : [event.luminosity_block],
     "latency": event.latency_s === undefined ? [] : [formatMilliseconds(event.latency_s)],
-    "stages": event.stages_s && STAGES.map((stage) =>
-      `${stage.replace("_", " ")} ${formatMilliseconds(event.stages_s[stage])}`),
-    "last source": event.stages_s && [`readout:${event.last_source}`],
     "stored on": event.storage_nodes?.map((node) => `storage:${node}`),
     "missing": event.missing_sources?.map(({ source, reason }) => `readout:${source} (${reason})`),
     "paths": event.paths,

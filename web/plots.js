@@ -15,7 +15,7 @@ const PLOTS = [
   },
   {
     id: "latency-plot",
-    series: { mean_latency_s: "mean", max_latency_s: "max", overhead_p999_s: "overhead p99.9" },
+    series: { mean_latency_s: "mean", max_latency_s: "max" },
     minimumRange: 0.25,
     limit: 0.25,
     formatValue: formatMilliseconds,

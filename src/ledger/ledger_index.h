@@ -180,7 +180,6 @@ class LedgerIndexBuilder {
   void add_record(const LuminosityBlock& block);
   void add_record(const SourceChange& change);
   void add_record(const StorageChange& /*change*/) {}
-  void add_record(const EventTimings& /*timings*/) {}
   void add_record(const LedgerIdentity& /*identity*/) {}
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);

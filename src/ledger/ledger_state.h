@@ -169,7 +169,6 @@ struct LedgerState {
   void apply(const PrescaleStart& start) { menus.apply(start); }
   void apply(const PathCounts& record) { menus.apply(record); }
   void apply(const UnknownTypeCount& /*record*/) {}
-  void apply(const EventTimings& /*timings*/) {}
   void apply(const ConditionsRecord& record);
   void apply(const NodeDisk& disk) { node_disks.push_back(disk); }
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }

@@ -7,7 +7,6 @@
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
 #include "ledger/destinations.h"
-#include "ledger/event_timings.h"
 #include "ledger/menu.h"
 #include "ledger/notice.h"
 #include "ledger/raw_batch.h"
@@ -272,7 +271,7 @@ using LedgerRecord = std::variant<
     PrescaleChange, PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
     TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
     StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge, UnknownTypeCount,
-    EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk, RawBatch, EventTimings>;
+    EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk, RawBatch>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

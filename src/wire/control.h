@@ -201,8 +201,7 @@ struct ClusterStatus {
   Duration oldest_event_age{};  ///< Of the oldest undecided event.
   Duration mean_latency{};      ///< Of the oldest event of each block committed in the last second.
   Duration max_latency{};       ///< Likewise.
-  std::array<Duration, 4> overhead{};  ///< The Quantiles of the last second, or zeros.
-  Duration commit_age{};               ///< Since the last successful write to the outcome log.
+  Duration commit_age{};        ///< Since the last successful write to the outcome log.
   /// No other manager had taken over at this time: the last successful write was sent after it.
   Time confirmation_time = kNever;
   bool is_unconfirmed = false;  ///< A standby's timeout may have expired since `confirmation_time`.

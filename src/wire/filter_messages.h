@@ -101,10 +101,9 @@ struct Assignment {
   ReportPolicy report_policy;
   uint32_t luminosity_block = 0;           ///< Of all `events`.
   std::vector<TriggerType> trigger_types;  ///< By event. Empty if all are 0.
-  Duration run_time{};                     ///< `send_time` on the run clock.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
                 trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy,
-                luminosity_block, trigger_types, run_time)
+                luminosity_block, trigger_types)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -165,27 +164,11 @@ struct ReportedConditions {
   auto operator<=>(const ReportedConditions&) const = default;
 };
 
-/// What all events of an attempt share of their stages.
-struct AttemptTimes {
-  Duration assignment{};  ///< The `run_time` of the Assignment.
-  Microseconds build = 0;
-  SourceId last_source = 0;
-  TALVIK_FIELDS(assignment, build, last_source)
-};
-
-/// Both are 0 for an event that is stored without a selection.
-struct SlotTimes {
-  Microseconds wait = 0;
-  Microseconds selection = 0;
-  TALVIK_FIELDS(wait, selection)
-};
-
 struct RejectedEvent {
   uint32_t index = 0;  ///< In the block.
   uint32_t payload_bytes = 0;
   PathList fired_paths;  ///< Their prescales have removed them all.
-  SlotTimes times;
-  TALVIK_FIELDS(index, payload_bytes, fired_paths, times)
+  TALVIK_FIELDS(index, payload_bytes, fired_paths)
 };
 
 /// Filter to manager: what has happened in an attempt since its previous report.
@@ -206,10 +189,8 @@ struct ProgressReport {
   /// Those of `masked_sources` that do not answer the trigger type of the events in `rejected`, and
   /// so are not missing.
   std::vector<SourceId> exempt_sources;
-  AttemptTimes attempt_times;  ///< Set if `rejected` is not empty.
   TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
-                storing_indices, menu_id, incomplete_count, conditions, exempt_sources,
-                attempt_times)
+                storing_indices, menu_id, incomplete_count, conditions, exempt_sources)
 };
 
 /// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.
@@ -226,10 +207,8 @@ struct OutcomeReport {
   std::vector<PathList> fired_paths;           ///< Of each kept event, before prescales.
   std::vector<ReportedConditions> conditions;  ///< Of the kept events, distinct.
   std::vector<SourceId> exempt_sources;        ///< As in ProgressReport.
-  AttemptTimes attempt_times;
-  std::vector<SlotTimes> slot_times;  ///< Of each kept event, or empty.
   TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt,
-                menu_id, fired_paths, conditions, exempt_sources, attempt_times, slot_times)
+                menu_id, fired_paths, conditions, exempt_sources)
 };
 
 /// Filter to manager: it abandons those of `events` that it has not ended in this attempt.

@@ -124,20 +124,6 @@ def test_held_or_doubled_enter_does_not_confirm_stop(cluster, browser):
     assert cluster.wait_for_status(bool)["state"] == "running"
 
 
-def test_show_working_filters_busiest_nodes_and_stages_of_late_event(cluster, browser):
-    cluster.up({"cluster.filters": 1, "manager.latency_limit": "10ms", "selection.slots": 64,
-                "selection.extra_time": "11ms", "selection.extra_time_mode": "sleep",
-                "selection.extra_time_distribution": "fixed"})
-    cluster.control("start")
-    cluster.wait_for_events(1500)
-    open_console(cluster, browser)
-    browser.wait_for_element("#filter-map .ok")
-    browser.wait_for_text("#busiest-nodes", "filter:0")
-    browser.wait_for_text("#latency-plot", "overhead")
-    browser.find("#lookup-event").send_keys("0\n")
-    browser.wait_for_text("#event-result", "last source readout:")
-
-
 def test_top_line_names_storage_node_that_is_down(cluster, browser):
     cluster.up({"cluster.storage_nodes": 3})
     cluster.control("start")

@@ -94,8 +94,6 @@ LEDGER_RECORDS = [
     ("node_disk", {"role": "B", "index": "H", "disk_id": "Q"}),
     ("raw_batch", {"run": "I", "source": "H", "fragment_count": "I", "size": "I", "hash": "Q",
                    "first_event": "Q", "batch_id": "Q", "first_node": "H", "second_node": "H"}),
-    ("event_timings", {"run": "I", "overheads": [{"upper_bound_us": "I", "event_count": "I"}],
-                       "late_events": [{"event": "Q", "stage_times": "28s", "last_source": "H"}]}),
 ]
 FIRST_RAW_EVENT = 2**63
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}

@@ -146,7 +146,6 @@ RECORD_LAYOUTS = [
         "IHIIQQQHH",
         "run source fragment_count size hash first_event batch_id first_node second_node",
     ),
-    ("event_timings", "I", "run"),
 ]
 
 
@@ -285,8 +284,6 @@ def decode_ledger_records(decoder):
         record.blocks = [decoder.read_values("QQ") for _ in range(decoder.read_values("I")[0])]
     elif kind == "node_mounts":
         record.mount_points = decoder.read_items(decoder.read_string)
-    elif kind == "event_timings":
-        record.overheads, record.late_events = decoder.read_list("II"), decoder.read_list("Q7IH")
     elif kind == "conditions":
         record.version = decoder.read_string()
     return [record]

@@ -343,7 +343,6 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     if (outcome_audit) outcome_audit->add_block(*block, times);
     if (storage_audit) storage_audit->add_block(*block, times);
   }
-  statistics.add_overhead(outcomes.get_overhead());
   triggers.read_remaining_chunks();
   if (outcome_audit) outcome_audit->finish_audit(outcomes.get_next_event());
   if (storage_audit) storage_audit->finish_audit(list_raw_batches(ledger_, number));

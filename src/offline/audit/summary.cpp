@@ -72,7 +72,6 @@ std::string format_totals(const json& report) {
                                   causes.empty() ? "" : ": ", causes));
   text += format_line("Latency", format_latency(report.at("latency_ms")));
   text += format_line("  when accepted", format_latency(report.at("accepted_latency_ms")));
-  text += format_line("  overhead", format_latency(report.at("overhead_ms")));
   if (const uint64_t count = get_count(report, "unknown_latency");
       count > 0 && !report.at("late").is_null()) {
     text += format_line("  unknown", fmt::format("for {} events, which count as late", count));

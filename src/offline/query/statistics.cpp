@@ -20,14 +20,22 @@ double divide(double numerator, double denominator) {
 
 int64_t get_second(Duration time) { return time / 1s; }
 
+Quantiles get_quantiles(const LatencyHistogram& histogram) {
+  if (histogram.get_sample_count() == 0) return std::nullopt;
+  return std::array{histogram.get_quantile(500), histogram.get_quantile(990),
+                    histogram.get_quantile(999), histogram.get_max()};
+}
+
 json format_quantiles(const Quantiles& quantiles) {
-  json result;
-  for (size_t index = 0; index < kQuantileNames.size(); ++index) {
-    result[kQuantileNames[index]] =
-        quantiles ? json(std::chrono::duration<double, std::milli>((*quantiles)[index]).count())
-                  : json();
-  }
-  return result;
+  const auto get_milliseconds = [&](size_t index) {
+    return !quantiles
+               ? json()
+               : json(std::chrono::duration<double, std::milli>((*quantiles)[index]).count());
+  };
+  return {{"p50", get_milliseconds(0)},
+          {"p99", get_milliseconds(1)},
+          {"p999", get_milliseconds(2)},
+          {"max", get_milliseconds(3)}};
 }
 
 uint64_t count_unconfirmed_events(const RunIndex& run) {
@@ -190,7 +198,6 @@ void Statistics::add_statistics(const Statistics& other) {
   has_retired_run |= other.has_retired_run;
   latency.add_samples(other.latency);
   accepted_latency.add_samples(other.accepted_latency);
-  overhead.add_samples(other.overhead);
   for (const auto& [source, count] : other.missing_sources) missing_sources[source] += count;
 }
 
@@ -199,10 +206,8 @@ json Statistics::format_json() const {
   add_recorded_fraction(totals, masked_rejected_count, result);
   result["built_gb_per_s"] =
       divide(static_cast<double>(built_bytes) / 1e9, to_seconds(totals.active_time));
-  result["latency_ms"] = format_quantiles(latency.get_quantiles());
-  result["accepted_latency_ms"] = format_quantiles(accepted_latency.get_quantiles());
-  result["overhead_ms"] = format_quantiles(overhead.get_quantiles());
-  result["overhead_events"] = overhead.get_sample_count();
+  result["latency_ms"] = format_quantiles(get_quantiles(latency));
+  result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency));
   result["late"] = late_count + unknown_latency_count;
   result["latency_limit_ms"] =
       latency_limits.size() == 1
@@ -306,10 +311,10 @@ void RunStatistics::advance_periods(int64_t second, uint32_t luminosity_block) {
   }
   recent_latency_ = {};
   if (second != current_second_ && second_latency_.get_sample_count() > 0) {
-    seconds_[current_second_].latency = std::exchange(second_latency_, {}).get_quantiles();
+    seconds_[current_second_].latency = get_quantiles(std::exchange(second_latency_, {}));
   }
   if (luminosity_block != current_block_) {
-    block_latencies_[current_block_] = std::exchange(block_latency_, {}).get_quantiles();
+    block_latencies_[current_block_] = get_quantiles(std::exchange(block_latency_, {}));
   }
   current_second_ = second;
   current_block_ = luminosity_block;

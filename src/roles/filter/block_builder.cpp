@@ -241,9 +241,7 @@ void BlockBuilder::skip_resolved_events(SourceId source) {
   if (index == events_.count) return;
   const FragmentLocation* row = get_row(source);
   while (index < events_.count && is_resolved(row[index])) ++index;
-  if (index < events_.count) return;
-  --unresolved_source_count_;
-  last_source_ = source;
+  if (index == events_.count) --unresolved_source_count_;
 }
 
 // Without the trigger's record nothing shows which stamp is right: most front ends may have missed

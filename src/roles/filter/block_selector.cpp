@@ -82,16 +82,14 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   const AttemptId id = attempt->assignment.attempt;
   SelectionJob job;
   BlockOutcome built = attempt->builder->finish(job);
-  Block& block = blocks_[id] = {
-      .attempt = attempt,
-      .build_end_time = now,
-      .times = {attempt->assignment.run_time, to_microseconds(now - attempt->start_time),
-                attempt->builder->get_last_source()},
-      .missing = std::move(built.missing),
-      .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
-      .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
-      .stages = std::vector(job.event_count, EventStage::kUnselected),
-      .held_count = job.event_count};
+  Block& block =
+      blocks_[id] = {.attempt = attempt,
+                     .build_end_time = now,
+                     .missing = std::move(built.missing),
+                     .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
+                     .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
+                     .stages = std::vector(job.event_count, EventStage::kUnselected),
+                     .held_count = job.event_count};
   get_progress(block).build = {
       now - attempt->start_time,
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
@@ -199,8 +197,6 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     if (!result.is_abandoned) add_selection_time(block, result.selection_time, now);
     if (block.stages[index] == EventStage::kEnded) continue;
     const Verdict& verdict = result.verdict;
-    const SlotTimes times{to_microseconds(now - block.build_end_time - result.selection_time),
-                          to_microseconds(result.selection_time)};
     const PathList paths = apply_prescales(verdict.fired_paths, block.attempt->menu->prescales,
                                            assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
@@ -208,10 +204,9 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
           .push_back(index);
     } else if (paths.empty() && !verdict.error) {
       sample_event(block, index, 0, paths, now);
-      ProgressReport& progress = sender_.add_rejected(
-          assignment, {index, block.payload_sizes[index], verdict.fired_paths, times},
-          block.get_exempt_sources(index));
-      progress.attempt_times = block.times;
+      ProgressReport& progress =
+          sender_.add_rejected(assignment, {index, block.payload_sizes[index], verdict.fired_paths},
+                               block.get_exempt_sources(index));
       add_conditions(progress.conditions, assignment, verdict);
       sender_.handle_verdict(block.attempt->start_time, now);
       end_event(block, index);
@@ -226,8 +221,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
                    static_cast<uint16_t>(flags),
                    get_path_mask(paths),
                    {high_paths.begin(), high_paths.end()}},
-                  verdict,
-                  times},
+                  verdict},
                  now);
     }
   }
@@ -327,7 +321,6 @@ void BlockSelector::write_batches(Block& block, Time now) {
     const uint32_t first_index = event->index;
     BlockOutcome outcome{attempt.assignment.run, attempt.assignment.events.first + first_index};
     std::vector<PathList> fired_paths;
-    std::vector<SlotTimes> slot_times;
     std::vector<Bytes> trailers;
     std::vector<ReportedConditions> conditions;
     std::vector<SourceId> exempt_sources = block.get_exempt_sources(first_index);
@@ -343,7 +336,6 @@ void BlockSelector::write_batches(Block& block, Time now) {
       }
       outcome.payload_bytes = payload_bytes;
       fired_paths.push_back(event->verdict.fired_paths);
-      slot_times.push_back(event->times);
       add_conditions(conditions, attempt.assignment, event->verdict);
       const EventContext context{attempt.assignment.luminosity_block,
                                  get_trigger_type(attempt.assignment.trigger_types, event->index),
@@ -362,9 +354,7 @@ void BlockSelector::write_batches(Block& block, Time now) {
                        .menu_id = attempt.menu->id,
                        .fired_paths = std::move(fired_paths),
                        .conditions = std::move(conditions),
-                       .exempt_sources = std::move(exempt_sources),
-                       .attempt_times = block.times,
-                       .slot_times = std::move(slot_times)},
+                       .exempt_sources = std::move(exempt_sources)},
                       std::move(trailers), now);
   }
   events.clear();

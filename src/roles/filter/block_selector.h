@@ -40,12 +40,10 @@ class BlockSelector {
  private:
   struct UnwrittenEvent : KeptEvent {
     Verdict verdict;
-    SlotTimes times;
   };
   struct Block {
     std::shared_ptr<Attempt> attempt;
     Time build_end_time;
-    AttemptTimes times;
     std::vector<MissingRange> missing;
     std::vector<std::vector<SourceId>> exempt_sources;  // By event; see ProgressReport.
     std::vector<uint32_t> payload_sizes;                // By event.

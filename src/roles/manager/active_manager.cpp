@@ -331,7 +331,6 @@ void ActiveManager::write_entry(Time now) {
     storage_.collect_records(records, now);
   }
   clock_.get_timeline().collect_records(ledger_, clock_.get_lower_bound(now), records, now);
-  scheduler_.get_timer().collect_records(records, now);
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
   if (records.empty() && !(has_untimed_outcomes_ && entry.previous_commit_time)) return;
   replica_.write_entry(std::move(entry), storage_.get_trim_sequence(), now);

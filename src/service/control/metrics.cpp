@@ -3,7 +3,6 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "base/latency_histogram.h"
 #include "base/version.h"
 #include "format/time_accounting.h"
 #include "service/control/diagnosis.h"
@@ -114,9 +113,6 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.mean_latency);
   metrics.add_family("latency_max_seconds", "Largest latency of the last second.")
       .add_value(status.max_latency);
-  metrics.add_family("overhead_seconds", "Latency without the selection time, in the last second.");
-  for (size_t index = 0; const char* name : kQuantileNames)
-    metrics.add_value(status.overhead[index++], {{"statistic", name}});
   metrics.add_family("draining_events", "Late events that are being decided behind fresh ones.")
       .add_value(status.draining_event_count);
   metrics.add_family("oldest_event_age_seconds", "Age of the oldest event without an outcome.")

@@ -36,8 +36,7 @@ json encode_sample(const ActivitySample& sample) {
           {"dead_time_reason", cause ? json(cause->get_reason_name()) : json()},
           {"slot_utilization", sample.slot_utilization},
           {"mean_latency_s", to_seconds(sample.mean_latency)},
-          {"max_latency_s", to_seconds(sample.max_latency)},
-          {"overhead_p999_s", to_seconds(sample.overhead)}};
+          {"max_latency_s", to_seconds(sample.max_latency)}};
 }
 
 template <class Element, class Function>
@@ -83,40 +82,7 @@ json create_node_map(const ClusterStatus& status) {
           {"filter_detailed_state", encode_each(status.filters, get_detail)},
           {"filter_assigned_events",
            encode_each(status.filters, std::mem_fn(&FilterReport::assigned_events))},
-          {"filter_decided_events",
-           encode_each(status.filters, std::mem_fn(&FilterReport::decided_events))},
           {"storage_state", encode_each(status.storage_nodes, get_state)}};
-}
-
-json encode_load(NodeId node, const NodeLoad& load) {
-  return {{"node", format_node_id(node)},
-          {"thread_busy_percent", load.busy_percent},
-          {"link_percent", load.link_percent}};
-}
-
-/// Appends the reporting nodes of `role` whose thread or link has the highest load.
-template <class Report>
-void append_busiest_nodes(Role role, const std::vector<Report>& reports, json& nodes) {
-  constexpr size_t kMaxNodeCount = 3;
-  IndexList indices =
-      find_nodes_if(reports, [](const Report& report) { return is_reporting(report); });
-  std::ranges::stable_sort(indices, std::greater(), [&](uint16_t index) {
-    const NodeLoad& load = reports[index].status.counters.load;
-    return std::max(load.busy_percent, load.link_percent);
-  });
-  indices.resize(std::min(indices.size(), kMaxNodeCount));
-  for (const uint16_t index : indices)
-    nodes.push_back(encode_load({role, index}, reports[index].status.counters.load));
-}
-
-json list_busiest_nodes(const ClusterStatus& status) {
-  json nodes =
-      json::array({encode_load({Role::kManager, status.active_manager}, status.counters.load)});
-  append_busiest_nodes(Role::kTrigger, std::vector{status.trigger}, nodes);
-  append_busiest_nodes(Role::kReadout, status.readouts, nodes);
-  append_busiest_nodes(Role::kFilter, status.filters, nodes);
-  append_busiest_nodes(Role::kStorage, status.storage_nodes, nodes);
-  return nodes;
 }
 
 json derive_members(const ClusterStatus& status, const RecentActivity& activity) {
@@ -134,7 +100,6 @@ json derive_members(const ClusterStatus& status, const RecentActivity& activity)
           {"recent", activity.sample ? encode_sample(*activity.sample) : json()},
           {"diagnosis", encode_finding(diagnose_cluster(status, activity, alarms))},
           {"alarms", encode_each(alarms, encode_finding)},
-          {"busiest_nodes", list_busiest_nodes(status)},
           {"node_counts",
            {{"readouts", count_states(status.readouts)},
             {"filters", count_states(status.filters)},

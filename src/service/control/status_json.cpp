@@ -188,10 +188,6 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("oldest_event_age_s", status.oldest_event_age);
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);
-  visit("overhead_p50_s", status.overhead[0]);
-  visit("overhead_p99_s", status.overhead[1]);
-  visit("overhead_p999_s", status.overhead[2]);
-  visit("overhead_max_s", status.overhead[3]);
   visit("commit_age_s", status.commit_age);
   visit("epoch_age_s", status.epoch_age);
   visit("masked_rejected", status.masked_rejected_count);

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "ledger/event_timings.h"
 #include "offline/query/recorded_fraction_text.h"
 
 namespace talvik {
@@ -114,9 +113,8 @@ std::string format_recent_rows(const json& sample) {
                                         get("trigger_rate_hz"), get("accept_rate_hz"),
                                         get("built_bytes_per_s") / 1e9)) +
          format_row("latency",
-                    fmt::format("{:.0f} ms mean, {:.0f} ms max; overhead {:.0f} ms at p99.9",
-                                get("mean_latency_s") * 1e3, get("max_latency_s") * 1e3,
-                                get("overhead_p999_s") * 1e3));
+                    fmt::format("{:.0f} ms mean, {:.0f} ms max", get("mean_latency_s") * 1e3,
+                                get("max_latency_s") * 1e3));
 }
 
 /// Returns an empty string if `object` has no elements at `key`.
@@ -168,15 +166,6 @@ std::string format_event_text(const std::string& document) {
                                                 event["trigger_time_s"].get<double>(),
                                                 event["luminosity_block"].dump()));
     text += format_row("latency", fmt::format("{:.1f} ms", event["latency_s"].get<double>() * 1e3));
-  }
-  if (event.contains("stages_s")) {
-    std::vector<std::string> stages;
-    stages.reserve(kLatencyStageNames.size());
-    for (const std::string_view name : kLatencyStageNames)
-      stages.push_back(
-          fmt::format("{} {:.1f}", name, event["stages_s"].value(std::string(name), 0.0) * 1e3));
-    text += format_row("stages", fmt::format("{} ms", fmt::join(stages, ", ")));
-    text += format_row("last source", "readout:" + event.at("last_source").dump());
   }
   if (event.contains("filter")) text += format_row("built by", "filter:" + event["filter"].dump());
   if (event.value("pruned", false))

@@ -72,11 +72,6 @@ std::vector<DecidedBlock> CommitStream::read_blocks(ErrorList& errors) {
       if (const auto* block = std::get_if<LuminosityBlock>(&record); block && block->run == run_) {
         pending_closed_below_ = block->interval.end_event;
       }
-      if (const auto* timings = std::get_if<EventTimings>(&record);
-          timings && timings->run == run_) {
-        for (const auto [upper_bound, count] : timings->overheads)
-          overhead_.add_sample(1us * upper_bound, count);
-      }
     }
   }
   return blocks.empty() ? std::exchange(untimed_blocks_, {}) : std::move(blocks);
@@ -156,24 +151,6 @@ std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIn
     if (errors.count > 0) break;
   }
   errors.throw_first_error();
-  return std::nullopt;
-}
-
-std::optional<LateEvent> find_late_event(const Ledger& ledger, const RunIndex& run,
-                                         EventNumber event, uint64_t sequence) {
-  ErrorList errors;
-  for (LedgerCursor cursor(ledger, sequence + 1); cursor.get_next_sequence() <= run.end_sequence;) {
-    const std::optional<LedgerEntry> entry = cursor.read_entry_or_skip(errors);
-    // An earlier release wrote no timings, and the search would read the whole run.
-    if (!entry || entry->version < EventTimings::kFirstLedgerVersion) break;
-    for (const LedgerRecord& record : entry->records) {
-      const auto* timings = std::get_if<EventTimings>(&record);
-      if (timings == nullptr) continue;
-      const auto late = std::ranges::find(timings->late_events, event, &LateEvent::event);
-      if (timings->run != run.start.run || late == timings->late_events.end()) return std::nullopt;
-      return *late;
-    }
-  }
   return std::nullopt;
 }
 

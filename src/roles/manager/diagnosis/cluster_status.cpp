@@ -108,8 +108,6 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.oldest_event_age = clock_.get_oldest_event_age(now);
   status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
   status.max_latency = previous_latency_.max;
-  if (const Quantiles overhead = scheduler_.get_timer().get_recent_overhead(now))
-    status.overhead = *overhead;
   status.commit_age = std::min(replica_.get_write_age(now), bottleneck_.get_running_time(now));
   status.confirmation_time = replica_.get_confirmation_time();
   status.is_unconfirmed = replica_.is_unconfirmed(now);

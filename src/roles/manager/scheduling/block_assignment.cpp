@@ -238,8 +238,7 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt atte
       .send_time = now.time_since_epoch(),
       .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
       .luminosity_block = menus_.get_luminosity_block(events.first),
-      .trigger_types = clock_.get_triggers().get_types(events),
-      .run_time = clock_.get_upper_bound(now).value_or(0ns)};
+      .trigger_types = clock_.get_triggers().get_types(events)};
   static_cast<HeldBlock&>(attempt) = {
       ledger_.run, assignment.attempt,
       events,      assignment.estimated_bytes,

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "ledger/ledger_state.h"
-#include "roles/manager/scheduling/event_timer.h"
 
 namespace talvik {
 
@@ -15,7 +14,6 @@ class EventTable {
     uint16_t last_filter = 0;
     uint16_t active_attempt_count = 0;  ///< The attempts that hold it and are not stalled.
     bool has_outcome = false;           ///< Committed, or waiting for its commit.
-    ReportedTimes times;                ///< Set with `has_outcome`.
 
     bool needs_attempt() const { return !has_outcome && active_attempt_count == 0; }
   };

@@ -82,7 +82,6 @@ void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report, bool
     if (!is_assigned(report.attempt, number)) continue;
     EventTable::Event& event = events_.get_event(number);
     if (std::exchange(event.has_outcome, true)) continue;
-    event.times = {report.attempt_times, rejected.times, 0, now};
     outcomes_.add_rejected(report, rejected, filter, std::max<uint16_t>(event.assignment_count, 1),
                            now);
     hedge_budget_.add_outcomes(1, is_hedge);
@@ -108,12 +107,8 @@ void Scheduler::add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedg
     outcome.assignment_count = std::max(outcome.assignment_count, event.assignment_count);
   }
   if (!is_first) return;
-  report.slot_times.resize(outcome.event_count);
-  for (uint32_t index = 0; index < outcome.event_count; ++index) {
-    EventTable::Event& event = events_.get_event(events.first + index);
-    event.has_outcome = true;
-    event.times = {report.attempt_times, report.slot_times[index],
-                   to_microseconds(report.storage_time), now};
+  for (EventNumber number = events.first; number < events.end; ++number) {
+    events_.get_event(number).has_outcome = true;
   }
   hedge_budget_.add_outcomes(outcome.event_count, is_hedge);
   conditions_.add_conditions(report.conditions, filter);
@@ -228,7 +223,6 @@ void Scheduler::handle_disconnect(uint16_t filter) {
 
 void Scheduler::handle_commit(const LedgerEntry& entry, Time now) {
   menus_.handle_commit();
-  timer_.handle_commit(now);
   if (const std::optional<double> seconds = outcomes_.handle_commit(statistics_, now)) {
     filters_.get_model().add_commit_time(*seconds, now);
   }
@@ -268,12 +262,6 @@ void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber
       events_.get_event(event).has_outcome = false;
     }
     attempts_.get_orphans().emplace(refused.first, AttemptTracker::Retry{refused.end});
-  }
-  for (const LedgerRecord& record : records) {
-    for_each_outcome(record, [this](const BlockOutcome& outcome) {
-      for (EventNumber event = outcome.first_event; event < outcome.get_events().end; ++event)
-        timer_.add_event(event, events_.get_event(event).times);
-    });
   }
 }
 

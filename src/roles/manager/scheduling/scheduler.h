@@ -65,8 +65,6 @@ class Scheduler {
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }
-  EventTimer& get_timer() { return timer_; }
-  const EventTimer& get_timer() const { return timer_; }
   MenuSchedule& get_menus() { return menus_; }
   FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
@@ -125,7 +123,6 @@ class Scheduler {
   ConditionsRecorder conditions_;
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;
-  EventTimer timer_{ledger_, clock_, config_.latency_limit};
 
   BacklogPolicy backlog_{config_.latency_limit};
   EventNumber next_event_;

@@ -1,4 +1,4 @@
-#include "base/latency_histogram.h"
+#include "offline/query/latency_histogram.h"
 
 namespace talvik {
 
@@ -25,11 +25,6 @@ Duration LatencyHistogram::get_quantile(uint32_t per_mille) const {
     if (cumulative_count >= rank) return std::min(get_upper_bound(bucket), max_);
   }
   return max_;
-}
-
-Quantiles LatencyHistogram::get_quantiles() const {
-  if (sample_count_ == 0) return std::nullopt;
-  return std::array{get_quantile(500), get_quantile(990), get_quantile(999), max_};
 }
 
 }  // namespace talvik
