@@ -10,12 +10,7 @@ add_library(talvik_simulation_main OBJECT main.cpp)
 target_link_libraries(talvik_simulation_main PRIVATE talvik_simulation)
 add_executable(talvik_simulate $<TARGET_OBJECTS:talvik_simulation_main>)
 target_link_libraries(talvik_simulate PRIVATE talvik_simulation)
-# Seed 1713 is an expected failure (docs/known-issues.md), and is reported as skipped if it times out.
-add_test(NAME simulation_seeds COMMAND talvik_simulate --count 1713 --jobs 2)
-add_test(NAME simulation_seeds_1713 COMMAND talvik_simulate --seed 1713 --count 1)
-set_tests_properties(simulation_seeds_1713 PROPERTIES
-  SKIP_REGULAR_EXPRESSION "timeout before the cluster settles")
-add_test(NAME simulation_seeds_from_1714 COMMAND talvik_simulate --seed 1714 --count 286 --jobs 2)
+add_test(NAME simulation_seeds COMMAND talvik_simulate --count 2000 --jobs 2)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_library(talvik_simulation_test_objects OBJECT ${test_sources})

@@ -5,8 +5,6 @@ import os
 import subprocess
 from pathlib import Path
 
-import pytest
-
 
 def simulate_farm(*settings):
     return json.loads(subprocess.check_output([
@@ -14,7 +12,6 @@ def simulate_farm(*settings):
         "--set=cluster.readouts=50", *(f"--set={setting}" for setting in settings)]))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="open bug: 3264 exceeds 3000")
 def test_slow_links_beside_one_fast_link_cause_no_dead_time():
     report = simulate_farm("cluster.filters=300", "trigger.rate=5kHz", "trigger.duration=6s",
                            "fragments.mean_size=1kB",

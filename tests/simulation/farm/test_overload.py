@@ -67,23 +67,6 @@ OVERLOADS = {
 
 pytestmark = pytest.mark.parametrize("resource", OVERLOADS)
 
-EXPECTED_FAILURES = {
-    "test_overloaded_farm_decides_at_the_capacity[etcd]",
-    "test_overloaded_farm_decides_at_the_capacity[manager_link]",
-    "test_overload_causes_no_failover_and_no_second_attempt[manager_link]",
-    "test_start_of_overload_is_as_good_as_the_rest[etcd]",
-    "test_start_of_overload_is_as_good_as_the_rest[manager_link]",
-    "test_farm_recovers_at_half_the_capacity[etcd]",
-    "test_farm_recovers_at_half_the_capacity[manager_link]"}
-
-
-@pytest.fixture(autouse=True)
-def mark_expected_failure(request):
-    if request.node.name in EXPECTED_FAILURES:
-        request.applymarker(pytest.mark.xfail(
-            strict=False, raises=AssertionError,
-            reason="open bug: etcd and the manager's link reach 55% and 65% of their capacity"))
-
 
 @functools.cache
 def simulate_overload(resource, duration_s=None):
