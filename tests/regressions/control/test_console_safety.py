@@ -54,7 +54,8 @@ def test_name_a_critical_alarm_in_the_top_line_despite_dead_time(cluster, browse
     wait_for_alarm(cluster, "data_loss")
     start_run(cluster)
     open_console(cluster, browser)
-    cluster.wait_for_status(lambda status: (status["recent"]["dead_time_fraction"] or 0) > 0.01)
+    cluster.wait_for_status(lambda status: status["recent"]
+                            and (status["recent"]["dead_time_fraction"] or 0) > 0.01)
     message = wait_for_alarm(cluster, "data_loss")["message"]
     for _ in range(3):
         cluster.wait_for_events(500)
