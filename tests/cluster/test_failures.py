@@ -187,8 +187,9 @@ def test_pass_trigger_time_of_event_without_fragments(cluster):
     cluster.wait_for_events()
     cluster.control("drain", "0-1")
     drained = cluster.wait_for_status(lambda status: status["in_flight"] > 0)
-    cluster.wait_for_status(lambda status: status["triggered"] >= drained["triggered"] + 300)
-    cluster.control("mask", "0-1")
+    cluster.wait_for_status(lambda status: status["triggered"] >= drained["triggered"] + 400)
+    # Without --from-event, the mask begins after the fragments that the readouts hold.
+    cluster.control("mask", "0-1", "--from-event", drained["triggered"] + 100)
     cluster.control("undrain", "0-1")
     cluster.wait_for_status(lambda status: status["masked_rejected"] >= 50)
     stop_run(cluster, launcher)
