@@ -130,10 +130,23 @@ def test_report_latency_as_unknown_without_the_trigger_record(cluster):
 
 def test_name_trigger_record_that_claims_years(cluster):
     cluster.run()
-    path = cluster.data_directory / "trigger-0/run-000001/block-000000.tvt"
     end_time = struct.pack("<q", 10 * 365 * 86400 * 10**9)
-    edit_first_chunk(path, lambda body: body[:16] + end_time + body[24:])
-    result = cluster.call(
-        "audit", cluster.data_directory, check=False,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (5, 5)))
-    assert result.returncode == 1 and "block-000000.tvt claims the time" in result.stdout
+
+    def edit_end_times(directory_pattern):
+        for path in cluster.data_directory.glob(f"{directory_pattern}/run-000001/block-000000.tvt"):
+            edit_first_chunk(path, lambda body: body[:16] + end_time + body[24:])
+
+    def run_audit(*options):
+        return cluster.call("audit", cluster.data_directory, *options, check=False,
+                            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (5, 5)))
+
+    expected = json.loads(run_audit("--json").stdout)
+    edit_end_times("trigger-0")  # The file fails the committed checksum, so a copy is read.
+    result = run_audit("--json")
+    assert result.returncode == 0
+    for name in ("triggered", "duration_s", "latency_ms", "series"):
+        assert json.loads(result.stdout)[name] == expected[name]
+    edit_end_times("storage-*/triggers")
+    result = run_audit()
+    assert result.returncode == 1
+    assert "block-000000.tvt is missing, truncated or damaged" in result.stdout
