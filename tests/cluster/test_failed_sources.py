@@ -89,14 +89,21 @@ def test_fire_only_granted_credit_for_failed_readout_while_trigger_node_hangs(cl
     cluster.control("start")
     cluster.wait_for_events()
     with cluster.pause_nodes("trigger:0"):
-        cluster.signal_node("readout:0", signal.SIGKILL)
+        cluster.kill_nodes("readout:0")
         first_count = detector.count_rows("trigger")
+        # The emulator flushes its log every 100 ms, so `first_count` lacks the latest triggers.
+        log_size = detector.log_path.stat().st_size
+        wait_until(lambda: detector.log_path.stat().st_size > log_size)
+        flushed_count = detector.count_rows("trigger")
         detector.wait_for_rows("veto", 500)
         end_count = detector.count_rows("trigger")
     assert end_count - first_count <= 1000  # The buffer holds no more fragments of `max_size`.
-    assert wait_for_hold(cluster, 0)["incomplete"] >= end_count - first_count - 1
-    assert detector.count_rows("trigger") == end_count
+    held = wait_for_hold(cluster, 0)
+    assert held["triggered"] == detector.count_rows("trigger") == end_count
     stop_run(cluster)
+    outcomes = [(row["outcome"], row["missing_sources"]) for row in cluster.read_outcomes()]
+    assert outcomes[flushed_count:] == [("incomplete", "0")] * (end_count - flushed_count)
+    assert held["incomplete"] >= end_count - flushed_count
 
 
 def test_hold_trigger_until_required_readout_returns(cluster):
