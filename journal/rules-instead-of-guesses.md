@@ -8,8 +8,7 @@ evidence. We replaced each kind by a rule: [trigger counts](raw-tail.md), [time]
 
 ## Wrong guess: the rules would shrink the code
 
-A review by reading expected some thousand lines fewer. `src/` grew from 89,150 to about 91,400 lines, of which about 360 measure the
-[overhead](overhead.md) and belong to no rule. These are each author's own counts, before the attack on that rule:
+A review by reading expected some thousand lines fewer. `src/` grew from 89,150 to about 91,000 lines. These are each author's own counts, before the attack on that rule:
 
 | Rule | Lines | Why |
 |---|--:|---|

@@ -13,7 +13,7 @@ Both failed at fbd83f1d and passed at 1ed2b132. The distributions equal those of
 **Fix.** The limits are unchanged. `MeasureRateOfTypeThatOftenReachesItsLimit` pools four cycles, each with its fault.
 The uplink case of `test_overloaded_farm_decides_at_its_capacity` pools 32 seeds.
 
-**Open.** These passed at fbd83f1d and fail at 1ed2b132.
+**A real regression beside them.** These passed at fbd83f1d and failed at 1ed2b132, so [8f497ab8 was withdrawn](../overhead.md).
 
 - Seven cases of `test_overload.py`: 43 of 78 kHz with slow etcd, and 40 of 62 kHz with a slow manager link. That is a regression.
   The suspect is 8f497ab8, which adds timings to the filters' reports and the ledger. No bisection confirms it.

@@ -122,7 +122,7 @@ def test_retire_no_lost_trigger_file_with_a_stale_cluster_file(cluster, tmp_path
     result = cluster.call("transfer", destination, "--config", stale_file, "--run", 1, *RETIRE,
                           "--allow-lost-trigger-record", check=False)
     assert not read_summary(cluster)["retired"]
-    assert result.returncode == 1 and "storage:3, which is not in the cluster file" in result.stderr
+    assert result.returncode == 1 and "storage:3: it is not in the cluster file" in result.stderr
 
 
 def test_check_the_remaining_destination_when_one_is_new(cluster, tmp_path):
