@@ -7,6 +7,9 @@ find_package(CLI11 REQUIRED)
 add_executable(plugin_benchmark components/plugin_benchmark.cpp)
 target_link_libraries(plugin_benchmark PRIVATE CLI11::CLI11 talvik_plugin)
 
+add_executable(buffer_recovery_bench components/buffer_recovery_bench.cpp)
+target_link_libraries(buffer_recovery_bench PRIVATE CLI11::CLI11 talvik_readout)
+
 add_library(cluster_benchmark STATIC emulation/cluster_benchmark.cpp emulation/emulated_nodes.cpp)
 target_link_libraries(cluster_benchmark PUBLIC CLI11::CLI11 talvik_deploy talvik_manager talvik_filter talvik_transport)
 foreach(name IN ITEMS control_headroom node_duty)

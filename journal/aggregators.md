@@ -131,3 +131,14 @@ cost: two more cores for `production_farm`, and 9 ms of the median, in one pair 
 Three runs of 60 s with that default (2552c5e) had a p99 of 238, 236 and 406 ms, and the manager's tunnel at 44 to 57%. At 137 kHz
 on the same machines, its packets tripled and the tunnel was 82% busy, so most filters had gone direct again; the p99 was 628 ms, against 404 ms
 for the flat design on other machines. Aggregators on the filters' two cores are probably too slow there. That was not traced.
+
+## Removal
+
+Slot pools leave few filters that report to the manager, so there is nothing left to merge. The role, the relay layer and their two messages were
+deleted; commit 35c09291 has them. That also ended the restart of unlisted aggregators at a reload ([13.8](bugs/13-08-unlisted-aggregators.md)).
+
+- A notice in a ledger can name an aggregator, so the role value 6 keeps its name. No busy cause ever named one.
+- A recorded configuration is converted where it is read, and its text too, because a replay parses that text again as a live file.
+  The ports of such a record may differ from those of its run; nothing connects to them.
+- A live file that lists aggregators is refused. Ignoring them silently would either keep dead ports reserved for ever, or move the nodes that follow
+  them in a `[[host]]`, and an etcd member has its peer port in its data.

@@ -43,7 +43,7 @@ A third reading covered the code since 92b5397:
 | Assumption | Source | Result |
 |---|---|---|
 | An interface that has its address also has its speed | `speed_show` in `net/core/net-sysfs.c`; `bond_ethtool_get_link_ksettings` | The speed is unknown until the link is up, so a node that started at boot never measured its link. Reading it at each sample would spin on the RTNL lock in the event loop. `carrier_changes` takes no lock, and now decides when to read again. A bond that loses one of its links keeps its carrier, and so its old speed |
-| Two values of `st_dev` are two file systems | `btrfs_getattr` in `fs/btrfs/inode.c` | Each subvolume has its own, so pruning takes two subvolumes for two destinations. Not fixed in the code: two partitions of one disk have the same risk, and [transfer.md](../docs/transfer.md) now names both |
+| Two values of `st_dev` are two file systems | `btrfs_getattr` in `fs/btrfs/inode.c` | Each subvolume has its own, so pruning takes two subvolumes for two destinations. Not fixed in the code: two partitions of one disk have the same risk, and [transfer.md](../docs/reference/transfer.md) now names both |
 
 The first has a test on a made-up sysfs directory.
 
@@ -56,7 +56,7 @@ The first has a test on a made-up sysfs directory.
 | `TCP_RTO_MIN_US` is option 45 | The patch that added it to `include/uapi/linux/tcp.h`; 6.1's copy of that file | 6.1 lacks it, so the default of 10 ms has no effect there. An explicit value is refused |
 | `sendfile` sends by reference | sendfile(2) | The peer can see later writes to the buffer, so the filter verifies each fragment's checksum and stamp |
 | `listen` takes a backlog of 8,192 | listen(2) | It is capped at `net.core.somaxconn`, by default 4,096 |
-| Holes can be punched | fallocate(2) | Not on every file system; [storage.md](../docs/storage.md) states the requirement |
+| Holes can be punched | fallocate(2) | Not on every file system; [storage.md](../docs/internals/storage.md) states the requirement |
 | A joining etcd member accepts the member list | `ValidateClusterAndAssignIDs`, `urlsEqual` | It resolves peer names to compare them, with a 30 s timeout, so a rejoin by host name needs the name server |
 | The user timeout counts from the first retransmission | `retransmits_timed_out` in `net/ipv4/tcp_timer.c`; `TCP_RTO_MIN` in `include/net/tcp.h` | On 6.1 a readout's control connection closes after at least 350 ms, not 150 ms, and after one timed retransmission |
 | A lost SYN is repeated after 1 s | `TCP_TIMEOUT_INIT` in `include/net/tcp.h` | Hence a readout's 15 short dials. Each lasts up to 50 ms, so over a longer round trip they all fail, and delay the connection by about 0.9 s |

@@ -79,7 +79,7 @@ Preloading Debian's `libhdf5_serial` into `talvik --version` raised its CPU time
 
 ## Ten times the size
 
-`bench/data/measure_data_size.py` gave the figures in [docs/audit.md](../docs/audit.md#speed). The audit is
+`bench/data/measure_data_size.py` gave the figures in the audit page of commit 35c09291. The audit is
 linear in bytes (2.7 and 3.6 GB/s from disk) and the other commands in events; start-up did not grow.
 
 The one worse than linear cost was found by reading: a storage node's check listed the run's directory

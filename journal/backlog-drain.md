@@ -6,7 +6,7 @@ Events were assigned oldest first. At 80% load, a stall of 1 s then made every n
 machines at 100 kHz (a6b73cc), new events were late for 1.9 to 7.2 s after a failed machine had returned. With storage
 limited to 1.5 times its usual rate, a readout that was down for 2 s cost 33 s of dead time in a run of 60 s.
 
-Figures are from the farm simulator, one run each, unless marked. [docs/scheduling.md](../docs/scheduling.md#after-a-stall)
+Figures are from the farm simulator, one run each, unless marked. [docs/scheduling.md](../docs/internals/scheduling.md#after-a-stall)
 has the resulting rules. Oldest first remains the order of an overload, and 08d9f5d is a commit that has no other.
 
 ## What had to be freed first

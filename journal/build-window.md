@@ -5,7 +5,7 @@
 At 5989814, `thousand.toml` (400 readouts and 580 filters on one host) built 7.8 GB/s when offered 11, and 4.5 when offered 22.
 A small fixed window cured that, and [throttled separate machines](whole-farm.md#three-wrong-guesses-about-sizes-and-limits).
 The farm's credit had three windows, and a readout's or manager's reported saturation switched one of them, two timeouts and the
-report interval. [docs/scheduling.md](../docs/scheduling.md) has the rules that replace them.
+report interval. [docs/scheduling.md](../docs/internals/scheduling.md) has the rules that replace them.
 
 Figures are single runs. S marks the farm simulator, whose farms are:
 

@@ -2,7 +2,7 @@
 
 The manager has to carry 1 MHz for 400 readouts and 1,500 filters on less than one core. Real
 processes cannot offer that load on one host, so `bench/emulation/control_headroom` runs real managers and etcd
-against lightweight peers. Current figures are in [docs/capacity.md](../docs/capacity.md). The machine
+against lightweight peers. Current figures are in [docs/capacity.md](../docs/reference/capacity.md). The machine
 was shared; differences below 0.1 core between single runs are noise.
 
 ## Where the time goes

@@ -59,6 +59,13 @@ guessed that the stalls fell inside `epoll_wait`, and counted a late wake-up as 
 three of four runs still failed. The queue delay should have shown the overload, and read 2 to 13 ms, because it was
 a mean over batches, most of which are short. It is now weighted by time, and 20 ms of it count as saturation.
 
+That row still failed in 2 of 24 runs, with half of the dead time charged to `manager`. A log of each diagnosis showed a queue delay of 0 right after
+a tick that was 300 ms late: the meter is read inside the late batch, and counted only finished ones. The manager therefore took its own saturation for a pause.
+The open batch now counts, and a tick that is late by up to 1 s is `manager_cpu` without the meter. What remains is the first stall, which no node can
+explain before it ends. The repetitions also showed that an only manager exported no metrics after such a stall, as if a standby had replaced it.
+One of 40 further runs had a real pause of 1.2 s, which is 63 ms of CPU time at that speed: the testbed's speed factor slept at once for all the time that a thread had used
+between two signals. It now sleeps for at most 20 ms of it at a time.
+
 **Cost.** The old diagnosis scanned all filters for each status that the manager built, which was after each commit
 and every 10 ms. With 400 + 1,500 peers at 100 kHz (`control_headroom`, on a loaded host), the new scan takes a
 median of 90 us of CPU, ten times a second. Sums kept up to date on each of 25,000 reports a second would save little

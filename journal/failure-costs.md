@@ -1,7 +1,7 @@
 # What each failure costs
 
 The simulator and the real-process tests show that outcomes stay right. They say nothing about time,
-so `bench/failures/measure_failures.py` measures it. [docs/failures.md](../docs/failures.md) has the results.
+so `bench/failures/measure_failures.py` measures it. [docs/failures.md](../docs/reference/failures.md) has the results.
 
 ## How to measure
 
@@ -162,23 +162,23 @@ Each figure is the **worst of at least three audited runs**, with 400 readouts a
 | Active manager cut off, 1 s, both ways or one | The same | 0 | 0 | 516 | 314 | 174 | Repairs the link |
 | etcd leader killed or paused, 1 s | The members elect another, and the manager repeats its write | 0 | 0 | 0 | 225 | 127 | Restores the third member |
 | etcd leader cut off, 1 s | The same | 0 | 0 | 0 | 181 | 100 | Repairs the link |
-| etcd leader back with an old or empty disk | It [rejoins](../docs/outcome-log.md) as a new member, and does not vote until it has the log | 0 | 0 | 0 | 211 | 110 | |
-| No etcd quorum, 2.5 s | Nothing commits or is released. Triggers [wait at the trigger](../docs/failures.md#a-restarted-trigger), then are vetoed | 657 | 0 | 30,798 | 3,338 | 2,527 | Restores a majority |
-| Storage node killed or full, 1 s | Filters write to other pairs. After `storage.timeout` of silence, its copies are [restored elsewhere](../docs/storage.md#failures) | 0 | 0 | 0 | 199 | 62 | Restarts it, or frees space |
+| etcd leader back with an old or empty disk | It [rejoins](../docs/internals/outcome-log.md) as a new member, and does not vote until it has the log | 0 | 0 | 0 | 211 | 110 | |
+| No etcd quorum, 2.5 s | Nothing commits or is released. Triggers [wait at the trigger](../docs/reference/failures.md#a-restarted-trigger), then are vetoed | 657 | 0 | 30,798 | 3,338 | 2,527 | Restores a majority |
+| Storage node killed or full, 1 s | Filters write to other pairs. After `storage.timeout` of silence, its copies are [restored elsewhere](../docs/internals/storage.md#failures) | 0 | 0 | 0 | 199 | 62 | Restarts it, or frees space |
 | Storage node syncs 500 ms late | Filters send the batch to a third node | 0 | 0 | 0 | 249 | 69 | Checks the disk |
 | Storage node back with an empty disk | It fetches the ledger and its batches from its peers | 0 | 0 | 0 | 222 | 70 | Stops no other until its alarms clear |
 | Storage node back with an old disk | The same, as for a corrupt file that the scrub finds | 0 | 0 | 0 | 182 | 47 | The same |
 | One storage node left, 2.5 s | No kept event commits. The buffers fill, and busy names storage | 1,051 | 0 | 26,505 | 3,044 | 2,192 | Restores a second node |
-| Readout paused, 500 ms | Events wait in the other readouts. Triggers go on until [its credit](../docs/failures.md#a-silent-readout) is used | 0 | 0 | 7,015 | 930 | 544 | Checks its host |
+| Readout paused, 500 ms | Events wait in the other readouts. Triggers go on until [its credit](../docs/reference/failures.md#a-silent-readout) is used | 0 | 0 | 7,015 | 930 | 544 | Checks its host |
 | Readout cut off, 500 ms | The same. It closes its stalled connections to the trigger and the managers, and redials | 0 | 0 | 7,386 | 742 | 503 | Repairs the link |
 | One filter cannot reach one readout, 1 s | The filter reports it, and its blocks go to others | 0 | 0 | 0 | 155 | 51 | Repairs the path |
 | Readout killed and restarted at once | The events whose fragments it held or missed are all stored, as incomplete, listing it. They go out at about 1,000 a second, so a gap that takes longer than `readout.buffer_time` costs dead time. It rejoins the run | 0 | 878 | 815 | 1,077 | 121 | Masks it if it stays down: after `manager.source_timeout`, every event is stored |
 | A source corrupts 1% of its fragments, 1 s | Those events are stored as incomplete, as for dropped or misnumbered fragments. Repeated and reordered ones leave events complete | 0 | 123 | 0 | 181 | 57 | Repairs or masks the source |
-| Selection throws or crashes | The event is stored with `selection_error`, after [at most 3 attempts](../docs/selection.md#failures) | 0 | 0 | 0 | 175 | 63 | Reports the event to the plug-in's author |
+| Selection throws or crashes | The event is stored with `selection_error`, after [at most 3 attempts](../docs/reference/selection.md#failures) | 0 | 0 | 0 | 175 | 63 | Reports the event to the plug-in's author |
 | Selection hangs | The same after `selection.timeout`; the rest of its block waits, and is hedged once | 0 | 0 | 133 | 1,185 | 49 | The same |
 | Trigger down, 500 ms | It resumes after the highest event that its record or any node knows. The outage is dead time | 693 | 0 | 188 | 837 | 686 | |
 | Wall clocks step by 60 s | Nothing: all timing uses monotonic clocks | 0 | 0 | 0 | 141 | 44 | |
-| Whole cluster restarted | The run is closed as [interrupted](../docs/failures.md#interrupted-runs); undecided events become incomplete | Until the next run | 760 | Unknown | Unknown | | Starts the next run |
+| Whole cluster restarted | The run is closed as [interrupted](../docs/reference/failures.md#interrupted-runs); undecided events become incomplete | Until the next run | 760 | Unknown | Unknown | | Starts the next run |
 | Messages of the previous run arrive | They are counted in `other_run_messages`, and ignored | | | | | | |
 
 The last row is tested, not timed.
@@ -225,7 +225,7 @@ cut off logs reassignments too, which reach no filter.
 
 All nodes share one host, so a killed process's connections close at once. A host that loses power
 closes nothing, and costs what the rows for a cut-off node show.
-[testing.md](../docs/testing.md) and [history-check.md](../docs/history-check.md) describe how the outcomes are
+[testing.md](../docs/internals/testing.md) and [history-check.md](../docs/internals/history-check.md) describe how the outcomes are
 checked under these faults, and [journal/failure-costs.md](failure-costs.md) has the misses.
 
 ## A whole fill

@@ -5,7 +5,7 @@
 The scheduler had been tuned on one scenario. Six other workloads were rated at 0.06 to 0.38 of their
 tightest resource. Rating one farm with real processes takes minutes of a quiet machine, and the fault
 simulator has no notion of bandwidth or CPU time. So nothing could tell whether a change to the scheduler
-or the pull window helped farms in general. [docs/farm-simulator.md](../docs/farm-simulator.md) describes
+or the pull window helped farms in general. [docs/farm-simulator.md](../docs/internals/farm-simulator.md) describes
 the result.
 
 ## Decisions

@@ -51,6 +51,31 @@ A directory of an earlier release gets an id that is marked `adopted`, if it hol
 The cluster accepts such an id only for a node that has had none, and only with the node's latest files: the storage node's latest incarnation in its archive, the trigger's latest run, or
 the latest generation of etcd.
 
+### An old etcd directory of the current generation
+
+The generation was not enough. With 35c09291, two members moved to copies of their directories, the third stopped, and the two committed 10 further entries.
+An upgrade on the two originals then formed a generation from the 10 earlier entries. The attack had concluded that an original looks like a member that was down.
+That is true of one directory, and wrong for the set: Raft commits an entry only once a majority has synced it.
+
+| Option | Verdict |
+|---|---|
+| Every member must answer | A cold start requires that already. The originals answer |
+| The operator confirms each directory | Every upgrade needs a command on each etcd host, and the operator knows no more than before |
+| All positions must be equal | Refuses an upgrade whose hosts stop one after another while a manager writes |
+| A majority must have the highest `write_count` | Misses this case, in which all three have the same count. It also refuses a last write that only the leader has |
+| A majority must hold the highest Raft index that any write-ahead log records as committed | Chosen. True disks always satisfy it. Otherwise each adopted directory without that entry waits for its disk or for `--renew` |
+
+A move restarts the member, and its rejoin commits three membership changes on a majority of the *other* members. So a true disk records a commit that the original lacks, even if no manager wrote.
+If originals are a minority, a true disk has every commit. If they are a majority, the rule refuses them. The rule ends with the adoption, because disk ids then do its job.
+It costs one command if a member's disk is new at the upgrade and another member lags: that member may be an original whose copy shares later commits with the lost disk.
+
+Tests: `test_adopt_no_original_of_a_moved_directory` (4 cases, each of which formed a generation before the fix) and `test_adopt_the_directory_of_a_member_that_was_down`.
+In 16 upgrades from 35c09291 with 3 or 5 members, killed under writes together or one by one, the rule refused no true disk.
+
+**What no design can know.** Take snapshots of two running members when the third stops, and let the two commit further entries. The snapshots and the third disk are, byte for byte, the disks of a cluster that lost power at that time,
+and that cluster must start. The same holds if the members moved during a cold start, and the third lost its part of the new generation: those are the disks of a failed cold start.
+Both are rolled-back disks. The storage nodes refuse such a log if any of them has seen a later commit.
+
 ## What remains
 
 - `format` is believed. If an operator formats the mount point of a disk that still exists, that disk counts as lost, until `--renew`. A directory that was formatted, and that no surviving record names, stays a valid replacement (seed 19456 of the model).

@@ -154,7 +154,7 @@ The faults ran at 560 Hz, which is 80% of the highest rate that passed.
 | 15 | For a pruned run, `talvik outcomes` gives the first holders, and the manual said the last | No | The manual is corrected |
 | 16 | A trigger that started on an empty disk just as the run stopped recorded one more, empty luminosity block. One seed | It fails | Fixed in 342c461. No directed schedule hit the window of about 10 ms |
 | 17 | With `trigger.reservation_time`, a disk lost between a run's first reservation and its first trigger interrupts the run, and the reserved numbers become events although every readout kept running. Once, a status showed 4 more triggers than the final count | No | Documented at the time |
-| 18 | A trigger that is killed after it has replaced a damaged chunk, and before its claim commits, never declares that loss | No | A documented [limit](../docs/failures.md#limits) |
+| 18 | A trigger that is killed after it has replaced a damaged chunk, and before its claim commits, never declares that loss | No | A documented [limit](../docs/reference/failures.md#limits) |
 | 19 | The trigger alone was killed 54 ms into a run, before another node had its clock, and the run was closed as interrupted. 94 directed attempts missed it. Seed 9526 repeated it with the managers killed too, after 90 ms | No | A documented limit; `run_length` still reports it |
 | 20 | With host names from `/etc/hosts` and no DNS server, each etcd cold start took 6.2 s instead of 0.2 s; with a silent server it had not ended after 8 s. gRPC's own resolver asks DNS regardless. Seen in the logs of separate machines | No | Fixed in 652f400 |
 
@@ -256,6 +256,15 @@ inferred the start. In a run with faults, the clock that the trigger reports now
 | 5e570c4 | `--profile mixed --hardware` | 800-825 | 417,949 | 814 | 127 | None. Seed 802 showed an error in `run_length`, since fixed |
 | 5e570c4 | No profile | 900-911 | 218,381 | 375 | 72 | None |
 | 70c00b5 | `--profile mixed` | 1000-1011 | 175,758 | 351 | 70 | None |
+
+## Campaigns before 35c09291
+
+At commit cf49d21, on one overloaded host, with `--duration 6` and seeds from 9100 to 9195, 96 seeds ran: 36 with `--profile mixed`, 36 with `--hardware` too, 12 with `--crash`, 8 with
+`--crash --hardware` and 4 with `--lose-log`. Only seed 9190 had a violation, `holds`, because the fault list let a pause outlast the crash that ended it. With the corrected list, that history has none.
+
+A history of commit 2552c5e on 20 virtual machines had no violation and a clean audit. It took 2,834,684 triggers in 300 s at 10.5 kHz from the
+hardware trigger, which is 0.75 of the slot ceiling with an 80 ms selection. It had partitions, and power losses of every role. A storage machine
+and a manager's with its etcd member were destroyed and replaced. Transfer was off.
 
 ## The promise checker after the six rules
 

@@ -10,7 +10,7 @@ The first design, below, inferred losses from TCP's counters. It needed a credib
 
 With datagrams ([transport-variants.md](transport-variants.md)) a loss can be known. A timeout alone does not prove one, because a busy readout answers a hundred times later than an idle one. So a late request causes a probe, whose echo follows the response on the same path. That also ended a stall: the old filter closed a connection after 1.5 s, so that a readout that was 1.7 s late never delivered anything. Large responses still use TCP, and four datagram requests in each window sample the queue for them.
 
-[docs/network.md](../docs/network.md) states the rule. Each of its clauses comes from a failure, found in the unit tests' port model (M), the farm simulator (S) or real processes (R):
+[docs/network.md](../docs/internals/network.md) states the rule. Each of its clauses comes from a failure, found in the unit tests' port model (M), the farm simulator (S) or real processes (R):
 
 | First version | Failure | Now |
 |---|---|---|
@@ -68,7 +68,7 @@ Goodput as a share of the links after the first second, and drops. Single runs o
 
 - **The window is the cure.** Nothing else alone passes 60%, and each fixed size fails on one path.
 - **Reno** gains 26 points on the shallow queue and 15 on the long path, and used less CPU (72 s against 89 s in one pair of runs). I did not isolate why; BBR paces each short response at its own rate estimate.
-- **The 10 ms timeout** does nothing for goodput once there is a window. It is kept for latency: each probing loss otherwise holds a block for 200 ms ([docs/network.md](../docs/network.md) has the figure).
+- **The 10 ms timeout** does nothing for goodput once there is a window. It is kept for latency: each probing loss otherwise holds a block for 200 ms ([docs/network.md](../docs/internals/network.md) has the figure).
 - **Pacing** matters only where the path holds more than the queue: with a 64 kB queue and a 2 ms round trip, 0.277 GB/s with it and 0.152 without. That path stays far below the links. The event loop's timers have 1 ms steps, in which the link carries two such queues.
 - **Split requests** gain 2 to 3 points here, within noise, because halved blocks already keep responses near 50 kB. They matter when one response exceeds the queue.
 - **Rotation** gains nothing measurable, as expected where no readout's link is the limit. It is free, so it stays.

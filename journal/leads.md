@@ -1,6 +1,6 @@
 # Leads
 
-Suspected bugs and untested cases that testers (models) noted up to commit 35c09291. None has a test, and none was checked again for this list.
+Suspected bugs and untested cases that testers (models) noted up to commit 35c09291. None has a test, and few were checked again.
 **Seen** means observed once or twice; the others come from reading the code. Remove a lead when it is fixed, disproved or listed in
 [known-issues.md](../docs/known-issues.md).
 
@@ -8,24 +8,12 @@ The list replaces a `LEADS.md` in each of 58 directories. `git show 35c09291:tes
 brackets, with seeds and with the campaigns that found nothing. Left out are leads that were marked as fixed or as harmless, and leads about the guesses that
 have since been deleted: the vote on fragments, the recorded mounts, the trigger record's lineage, the detection of edits, and masks that move backwards.
 
-## Could lose data
-
-- `check_retirements` takes a storage node that still fetches the ledger as healthy. A retired node without event files is not started again, although it may hold the only complete ledger. [operations]
-- Neither an alarm nor a retirement covers the summaries of retired runs that an empty disk has yet to fetch. [operations]
-- A cold start does not wait for a node whose retirement is incomplete, although `restore-log` needs its archive. [coldstarts]
-- A node that is not writable counts as settled without its copies of the trigger record, which invites the replacement of the trigger's host. [witnesses]
-- During the daily scrub or a read that hangs, the open run's new trigger files are not copied, usually without an alarm. [copiers]
-- Seen: a block that closed 0.1 s before the trigger's disk was lost had no times, and stayed in `good-blocks`. [receipts, witnesses]
-- `handle_pending_request` gives up a source for a whole assignment, including earlier fragments that its readout holds. [schedules]
-- A readout that is starved in steps of under 300 ms lets its fragment timeouts run at full rate. [core]
-- If the first of two failed sources answers only some trigger types, 50 test triggers a second may become incomplete. [sources]
-- A watchdog that dies is not restarted. A later kill of the launcher then ends the readouts. [sources]
-- The trigger node reads records only with `TALVIK_OK`, so those that a plug-in holds at a power loss are not read. [generations]
-- The example's source connects only at `START` and `JOIN`. A power loss between its `START` and the trigger's leaves that link dead for the run. [exports]
+The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-data.md), and are fixed, obsolete or listed elsewhere.
 
 ## Could give a wrong answer
 
 **Runs and time**
+- Seen: 0.69 s of dead time named the trigger node, which alone survived a crash of most nodes. It may have stalled on the starved host. See [the promise check](bugs/test-review.md#the-promise-check-with-slot-pools).
 - Seen: hardware that misses a resume counts no vetoes, so a run with 60% dead time had a recorded fraction of 100%. [timeline]
 - Seen: commands in a run's first second, with a restart of all managers, gave a `paused_time_s` of 2.74 for 6.55, and of 4.52 for 0.46. [automasks]
 - Seen: after `restore-log` of a hardware run, a lost pause became dead time, and a lost resume became paused time. [volumes]
@@ -69,8 +57,9 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - Seen: `data_loss` advises accepting a loss while the other holder is only down. [ledgers]
 - Seen: a filter that loses all storage nodes gets events for 10 s, and no alarm names it. [records]
 - Seen: `readout_lag` names all readouts when the filters' links are throttled. [backlogs]
-- Seen: false alarms: `filter_unreachable` for 1 s after a reload adds filters, `node_refused` for a moved aggregator, and `trigger_held` after a failover. [supervision, holds]
+- Seen: false alarms: `filter_unreachable` for 1 s after a reload adds filters, and `trigger_held` after a failover. [supervision, holds]
 - Seen: `stall` or the dead time names a manager while etcd is full or storage links are overloaded, and the trigger node while a source's `STOP` is pending. [maintenance, commands, readers]
+- Seen: for a second after `ctl restart all`, the status advises checking the power of the readouts, whose hold was planned.
 - `standby_cut_off` compares counts, so a dead filter hides a standby that lacks the trigger. It can take 66 s. [supervision]
 - A restarted storage node raises `trigger_record_uncopied` if reading its copies takes over 5 s. [receipts]
 - Seen: four failovers within 0.2 s, each to a manager that had just restarted, raise no `frequent_failover`. [the port of `reports/frequent_failover_missed`]
@@ -98,6 +87,7 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - Seen: a repaired required source of a rare trigger type holds the run for 14 to 27 s. [sources]
 - Seen: with slow front ends, no trigger fired for 25 s after a restart of the trigger node and a resync. [sources]
 - Each reading with a new veto waits 20 ms, which hardware that always has vetoes pays in latency and credit. [witnesses]
+- The example's source connects only at `START` and `JOIN`. A power loss between its `START` and the trigger's leaves that link dead until the readout restarts. [exports]
 - A worker group whose replacements all report a new calibration fails, and never reloads. [identity]
 - Seen: a node that restarts fails if the library of its cluster file was deleted, although no run uses it. [connectors]
 - The first sample request assumes events of 1 MB, so events of 16 MiB may overflow a filter's send queue. [connectors]
@@ -120,14 +110,17 @@ have since been deleted: the vote on fragments, the recorded mounts, the trigger
 - The HTTP server never sends `100 Continue`. [exports]
 - A filter that stays `preparing` may keep `talvik down` from giving up. Hundreds of readouts that retry `create` may starve it. [commands, remounts]
 - A plug-in that calls `exit(75)` is retried without a budget. One whose entry point returns NULL is never retried. [remounts, backlogs]
-- A reload checks neither a moved aggregator's port nor, on hosts without control nodes, a manager's address. Moving a manager off a shared host shifts other ports. [supervision, plans]
+- A reload does not check a manager's address on hosts without control nodes. Moving a manager off a shared host shifts other ports. [supervision, plans]
 - If opening its log fails after more than 1 s, a node never logs. [queues]
 - `restore-log` refuses root if the nodes run as root below a user's directory, and advises the wrong user. [identity]
 
 ## Never tested
 
 - Real systemd units, five etcd members under faults, etcd's real quota of 8 GiB, and an upgrade of several hosts during faults.
-- Aggregators with disk faults, scheduled masks or a filter's exclusion.
 - Monotonic clocks that drift or are suspended; power cuts on XFS and Btrfs.
 - Events near 1 GB; fragments that arrive seconds after a power loss; trigger types with a busy level.
 - Full or hung destinations; the C++ reader used directly.
+
+## Failing seeds
+
+See [the latest sweep](../docs/internals/testing.md#the-latest-sweep).

@@ -1,7 +1,7 @@
 # Earlier figures on one host
 
 These were the figures of release 92b5397, on 32 vCPUs of an AMD EPYC. The rated rates are of commit 3b4684d,
-and the others of 87b84de unless stated. [docs/performance.md](../docs/performance.md) has the method and
+and the others of 87b84de unless stated. [docs/performance.md](../docs/reference/performance.md) has the method and
 today's figures. Fragments from the emulator, failures, clients and `cpu_bound` were not measured again for that page.
 
 ## Rated rates
@@ -57,7 +57,7 @@ At half the slot ceiling, the median latency beyond an event's own selection tim
 
 ## With the detector emulator
 
-The [emulator](../docs/connect-your-detector.md) sends triggers and fragments over UDP from the same host.
+The [emulator](../docs/reference/trigger-hardware.md) sends triggers and fragments over UDP from the same host.
 Links are not throttled in these runs.
 
 ```sh
@@ -179,3 +179,72 @@ marked * also ran other work.
 | `slow_manager` | a518023 | 50 kHz | 12 | 3.1 | 196 | 366 | 356 | 0 |
 
 The rates of `production_filters` and `production_tail` are 0.90 of the slot ceiling, and that of `production_farm` is 0.66.
+
+## Release 35c09291
+
+These figures are of commit 2552c5e unless stated, on the same kind of machine.
+
+### Runs of 60 s
+
+Each case has three 60 s runs, of commit f31ed79 except for the emulator's. None had dead time or an incomplete event.
+
+| Scenario | Offered | Steal | Median, ms | p99.9, ms | p99.9 of accepted events, ms | Events assigned twice |
+|---|--:|---|---|---|---|---|
+| `production_tail`: 8 × 192 slots of 60 ms; 1 event in 2,000 takes seconds | 22.7 kHz | 0, 0, 0 | 93, 93, 93 | 191, 190, 192 | 196, 190, 202 | 0, 0, 0 |
+| `production_filters`: 400 readouts, 1 MB events, 15 × 8 slots of 80 ms | 1,370 Hz | 0, 0, 0 | 105, 104, 104 | 214, 213, 214 | 220, 229, 208 | 0, 0, 0 |
+| The same, triggered by the [emulator](../docs/reference/trigger-hardware.md) | 1,370 Hz | 1.7, 0, 0 | 145, 135, 135 | 295, 250, 251 | 308, 268, 244 | 0, 0, 0 |
+| `production_farm`: 1,500 filters and four readouts | 100 kHz | 0, 0, 0 | 171, 176, 169 | 423, 441, 544 | 452, 459, 565 | 0, 0, 0 |
+
+- `production_tail` and `production_filters` are **rated at 0.90 of the slot ceiling.**
+- With the emulator's trigger it is **not rated:** the median is 30 ms higher. These runs have synthetic fragments, unthrottled
+  links, and one seed for the trigger times.
+- `production_farm` **holds 100 kHz, 0.66 of its ceiling, but is not rated there:** 6 to 8% of the events were late. It has 20
+  aggregators by default. One 15 s run of 2552c5e with `cluster.aggregators=0` had a median of 150 ms and a p99.9 of 238 ms.
+
+### Against the previous release
+
+These 10 s runs alternated with those of release 92b5397 on one machine. They are too short to rate anything.
+
+- `thousand` has 400 readouts, 580 filters and 1 MB events. It is offered 8.5, 7.5 and 8.1 kHz, which is 0.6 of the roofline for
+  580 receivers and 16 events per request.
+- `slow_manager` is the whole farm at 50 kHz, with managers at a quarter of the speed.
+- `reference` has 400 readouts, 32 filters, 1 MB events and a selection that takes no time. It is overloaded with 30 kHz.
+
+| Scenario | Commit | Steal | Built, GB/s | Dead time, % | Median, ms | p99.9, ms | Assigned twice, % |
+|---|---|---|---|---|---|---|---|
+| `thousand` | 2552c5e | 0, 0, 0 | 8.41, 7.43, 8.02 | 0, 0, 0 | 97, 67, 70 | 733, 158, 162 | 0, 0, 0 |
+| | 92b5397 | 5.8, 0, 0.1 | 1.49, 3.35, 2.79 | 65, 41, 47 | 6,668, 2,882, 3,887 | 15,647, 5,964, 8,823 | 32, 25, 23 |
+| `slow_manager` | 2552c5e | 0, 0, 0 | 0.49, 0.49, 0.49 | 0, 0, 0 | 175, 176, 179 | 316, 324, 584 | Under 0.01 |
+| | 92b5397 | 0, 0, 0.1 | 0.48, 0.49, 0.48 | 0, 0, 0 | 171, 194, 243 | 499, 434, 791 | 16, 21, 31 |
+| `reference` | 2552c5e | 0, 0, 0 | 13.99, 15.13, 13.80 | 38, 36, 39 | 2,619, 2,320, 2,718 | 3,420, 3,232, 4,506 | Under 0.01 |
+| | 92b5397 | 0.2, 0, 0.1 | 13.41, 13.55, 14.08 | 41, 39, 38 | 2,658, 2,656, 2,654 | 3,650, 3,357, 3,404 | Under 0.04 |
+
+On `reference` the two builds' ranges overlap. The roofline for 64 receivers and 64 events per request was 13.8, 16.3 and 14.4 GB/s.
+
+**`thousand` builds less under overload.** Offered 30 kHz, one run built 6.47 GB/s, against 8.02 at 8.1 kHz, and assigned 2.9% of
+its events twice. One 15 s run of `slow_manager` with `cluster.aggregators=0` had a median of 171 ms and a p99.9 of 313 ms.
+
+### Every scenario at its rate and at twice that
+
+This command runs each scenario for 8 s at its best known rate and at twice that:
+
+```sh
+bench/rates/run_scenarios.py --max-duration 8
+```
+
+The table has nine of them. Each cell gives the two runs. The mean steal was at most 0.1.
+
+| Scenario | Offered, kHz | Built, GB/s | Dead time, % | Median, ms | p99.9, ms | Assigned twice, % |
+|---|---|---|---|---|---|---|
+| `failures` | 5; 10 | 4.97; 9.89 | 0; 0 | 72; 79 | 126; 187 | 0.28; 0.15 |
+| `incast` | 0.6; 1.2 | 0.47; 0.47 | 15; 56 | 521; 1,150 | 757; 1,380 | 0; 0 |
+| `production_farm` | 100; 200 | 0.98; 1.42 | 0; 6 | 157; 1,708 | 250; 3,015 | 0; 0 |
+| `production_filters` | 1.37; 2.74 | 1.34; 1.43 | 0; 26 | 104; 2,818 | 213; 4,065 | 0; 0 |
+| `production_tail` | 22.7; 45.4 | 1.43; 1.33 | 0; 30 | 92; 3,383 | 190; 4,780 | 0; 0 |
+| `reference` | 12; 24 | 11.92; 14.66 | 0; 17 | 94; 2,204 | 164; 2,994 | 0; 0 |
+| `slow_manager` | 50; 100 | 0.49; 0.92 | 0; 0 | 184; 299 | 340; 2,623 | 0; 0 |
+| `straggler` | 5; 10 | 4.93; 9.84 | 0; 0 | 79; 90 | 192; 184 | 0; 0 |
+| `thousand` | 11; 22 | 10.63; 7.51 | 0; 46 | 398; 3,701 | 1,438; 7,205 | 0; 5.87 |
+
+`incast` is offered more than its links' 0.5 GB/s at either rate. In 8 s, `failures` and `straggler` reach only their first fault.
+The whole 40 s of `straggler` at 5 kHz had no dead time and a p99.9 of 153 ms, or 258 ms for accepted events.

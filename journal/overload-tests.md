@@ -4,7 +4,7 @@
 
 An overloaded farm should decide 90% of what its tightest resource carries, keep its manager, and recover
 unaided. No test overloaded anything but slots, links and disks, and none a manager.
-[docs/farm-simulator.md](../docs/farm-simulator.md#overload-tests) describes the eight tests. All figures here are
+[docs/farm-simulator.md](../docs/internals/farm-simulator.md#overload-tests) describes the eight tests. All figures here are
 simulated, and are shares of the capacity.
 
 On the first scheduler whose reports follow blocks (bcb84ab), only the slots and the filter link passed:

@@ -169,7 +169,7 @@ socket refuses.
 
 These were the published figures up to cbf6d5c. Their selection takes almost no time, and their blocks
 depended on all nodes sharing one address, so they say little about production.
-[docs/performance.md](../docs/performance.md) has today's.
+[docs/performance.md](../docs/reference/performance.md) has today's.
 
 ### Method
 
@@ -269,7 +269,7 @@ has 1 s buffers, and its four storage nodes share one disk.
 | p99.9, ms | 2,101, 2,124, 1,895 |
 
 The stored rate is interpolated from the report's samples, at 2 MB per event. It exceeds that of `dd`,
-so a single writer understates this disk; [storage.md](../docs/storage.md#write-performance) measures the
+so a single writer understates this disk; [storage.md](../docs/internals/storage.md#write-performance) measures the
 write path alone.
 
 ### Soak

@@ -43,6 +43,28 @@ than the reading, and the next one not earlier. A restarted trigger repeats it a
 The flags are the top byte of the encoded `Uncertainty::event_count`. A field of their own needed new versions of the trigger record, the ledger entry, the run summary and
 the stream file. This way all four carry them unchanged, and an older reader sees 2^56 uncertain events, so it does not take the block for good either.
 
+## Events that only a filter knows
+
+Hardware triggers are assigned before the ledger counts them. If the hardware, the trigger's disk, the readouts and the managers all fail in the first
+milliseconds of a run, a filter is the only witness. The trigger asked only the readouts, so it sent START again unless the filter had repeated its request
+first, and the numbers were used twice. With the filters' messages delayed, that happened in five of five timings.
+
+A filter that is cut off sends nothing, whether it holds a block or not. The ledger, the disks and the readouts are the same in both histories. So after
+the failure, no design can know the count in bounded time. But nothing forces a second START.
+
+| Option | Verdict |
+|---|---|
+| Use the `HeldBlock` messages that happen to have arrived | Only narrows the race |
+| Wait for the filters, and start again after a timeout | The trigger's incarnation fences the old reports, but not the old requests, which a readout takes as proof that an event has fired |
+| Never start again | A trigger process that dies just before its START would always end the run |
+| Assign nothing until the ledger has counted an event | Also safe, but every run's first events wait for a sync and a commit, and a filter's later events still go uncounted. Not built |
+| **Start again only if no filter can have an event, and otherwise end the run with a lower bound** | Costs nothing in a healthy run |
+
+A manager that has committed the run's start knows all its assignments. A later one needs a report from every filter (`AssignmentEvidence`), and the trigger
+waits `manager.source_timeout` for that. Events that a filter reports before the run ends are counted. The price: if both the manager and the trigger fail
+before the first reading is recorded, and a filter is down too, the run ends although nothing may have fired. `filter_evidence_race_test` has the late
+filter and the one that stays cut off.
+
 ## Where the fragments go
 
 | Option | Verdict |

@@ -268,7 +268,7 @@ The testers' leads are in [leads.md](leads.md), and their reviews of changed tes
 | `receipts/open_run_hides_uncopied_trigger_record` | No alarm shows that a new disk lacks the trigger record of the open run | cluster/test_trigger_record.py: `test_report_uncopied_blocks_of_the_open_run` |
 | `receipts/removed_files_option_excuses_rollback` | `--allow-removed-files` retires a run after the rollback of one of two destinations | cluster/test_retirement_gaps.py: `test_retire_no_run_after_a_rollback_of_one_destination` |
 | `receipts/unsummarized_run_hides_all_runs` | A ledger file that is lost before its run has a summary makes every list of runs fail | cluster/test_transfer.py: `test_list_the_other_runs_if_one_has_lost_a_ledger_file_before_its_summary` |
-| `records/rolling_domain_change_disconnects_filters` | A change of `failure_domain`, one node at a time, makes the manager disconnect every filter | cluster/test_storage.py: `test_join_domains_by_rolling_restart` |
+| `records/rolling_domain_change_disconnects_filters` | A change of `failure_domain`, one node at a time, makes the manager disconnect every filter | cluster/test_storage.py: `test_join_domains_by_restarting_the_managers_first` |
 | `remounts/create_retries_block_down` | Retries of a slowly failing `create` make `talvik down` wait 40 s and fail | cluster/test_create_errors.py: `test_stop_during_retry_of_create` |
 | `remounts/failed_create_uses_restart_budget` | A failed `create` after the last allowed restart leaves the node down | cluster/test_create_errors.py: `test_retry_create_with_exhausted_restart_budget` |
 | `remounts/trigger_starts_in_mount_point` | A trigger that starts without its disk raises no alarm, and its own advice loses a block | cluster/test_disks.py: `test_continue_a_run_once_the_trigger_has_a_disk` |

@@ -2,7 +2,7 @@
 
 Runs on two-core virtual machines. Their traffic passes through a user-space
 tunnel that uses the same cores: 2 to 3 ms round trip, tens of milliseconds of jitter under load, and
-almost no loss. [docs/scale-out.md](../docs/scale-out.md) has the method and the results. Every
+almost no loss. [The performance page](../docs/reference/performance.md#separate-machines) has the method and the results. Every
 figure is one run. Runs that I compare were minutes apart, often on different machines, so
 differences under about 15% mean nothing.
 
@@ -235,7 +235,7 @@ roofline of 7.59 GB/s, failed at the lowest rate tried, 4.7 kHz: one readout mac
 #### Method
 
 The workload is that of `scenarios/reference.toml`: 400 sources, 1 MB events, 1% accepted. The cluster
-file adds `[[host]]` tables and credentials, as in [deployment.md](../docs/deployment.md). The three clusters
+file adds `[[host]]` tables and credentials, as in [deployment.md](../docs/guides/deployment.md). The three clusters
 of 8192379 ran at the same time. On 39e4651, each readout machine had an equal share of the bytes.
 
 | Machines | Readout | Filter | Storage | Trigger | Manager and etcd |
@@ -302,7 +302,7 @@ counts the 8 to 30 s from it on. Without a fault, 106 s had 40 late events. The 
 
 ### History check
 
-The [history check](../docs/history-check.md) ran on commit 880dea3, on 20 other machines in the same roles, with
+The [history check](../docs/internals/history-check.md) ran on commit 880dea3, on 20 other machines in the same roles, with
 its client on a further one. Its plug-ins wrote 400 fragments of 2.5 kB for each event. To fit the 8 GiB
 disks, they accepted one event in 250. The client also masked, drained and paused.
 
@@ -341,7 +341,7 @@ A backlog then added at most 250 ms to a block's budget, which kept blocks at 8 
 were saturated. It now adds up to 1 s.
 
 With that, 3b4684d on 120 machines held 8 kHz (p99.9 564 ms, 6.7 events per block) and 9 kHz
-([docs/scale-out.md](../docs/scale-out.md)). On 86 of them, 100 kHz collapsed in both runs: the slots were
+([The performance page](../docs/reference/performance.md#separate-machines)). On 86 of them, 100 kHz collapsed in both runs: the slots were
 43% and 56% busy, with blocks of 77 and 53 events. In the second, the active manager's main thread and its
 machine's tunnel were each at a full core, there were two failovers, about 5,000 filters were taken for silent, and a fifth of the
 events were hedged. The readouts had little load. Larger blocks cannot help there, because each
@@ -430,3 +430,23 @@ The log of late builds gives two causes. Most name the readouts of one machine w
 between two machines that stall for 200 to 320 ms, with no loss and with every probe unanswered, while other filters finish. That is
 probably a retransmission in the tunnel. A probe from a third machine cannot see it. A hedge starts after 340 ms, and even one after twice the usual build
 time would end too late. The median of 92b5397 was 135 ms, on other machines; the two were not run in turn.
+
+## Failures at 100 kHz, before slot pools
+
+One run of 2552c5e, with 16 sources and 1,500 filters on 84 machines, had each of these faults. An outage lasted 2 to 5 s unless stated.
+Each cell gives a power loss, and then a silent cut-off.
+
+| What fails | Outage, s | Dead time, s | Incomplete, in seconds of triggers | New events are within 250 ms again |
+|---|---|---|---|---|
+| A filter machine | | 0; 0 | 0; 0 | |
+| A tenth of the filters | | 0; 0 | 0; 0 | After 0.5 s |
+| A storage machine | | 0; 0 | 0; 0 | At once |
+| The active manager with its etcd member | | 0; 0, with one failover each | 0; 0 | |
+| The trigger machine | 2.6; 2.1 | 1.3; 0.7 | 0; 0 | 0.8 s after its return |
+| All control machines | 3.3; 2.0 | 3.0; 0.9 | 0; 0 | 5.1 s after their return |
+| A readout machine | 2.8; 7.1 | 2.7; 6.4 | 0.35; 0.38 | 6.4 s after its return; most after 1.8 s |
+| A front end misses a trigger | | 0.18 | 0.21 | |
+
+In that run, 15% of the events were late before any fault, which hid most recoveries. So the last column, which is for power losses, is from a
+quieter run of 3447061, except for the trigger, whose recovery took 6.3 s there. The power loss of the control machines and the missed trigger are of
+that commit too. The cut-off of a tenth lasted only 0.7 s.

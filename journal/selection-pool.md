@@ -104,7 +104,7 @@ The queue is writable in the process that runs the user's code. At 92b5397, a se
 | Checksums on inputs and results, and checks of the positions | Within the noise of the last row | Detected, but not whose it was. Every event in the queue is flagged, and all workers restart |
 | The same, and `mprotect` around each `select` | 7.7 to 12.0 us | The writer crashes, and no other event notices |
 | **The same, with `mprotect` for up to 1,000 events a second in each worker** | 1.4 to 2.2 us | As the row above for any selection of 1 ms or more; otherwise as the second row |
-| Protection keys | Not built: the test machine's CPU has none | They would cover threads too |
+| Protection keys | Not built: the test machine's CPU has none | They would cover threads too, and [are used now](worker-hand-over.md) |
 
 These are `plugin_benchmark selection` with one 16-byte source, three runs each, at a load of 30 to 80. The
 guess for two `mprotect` calls was 2 us, and they took 8. The events of a corrupt queue are failed and not

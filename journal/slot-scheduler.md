@@ -10,7 +10,7 @@ headline figure ran only when all nodes shared an address.
 
 97a17b9 is the last commit with `SharedHost`, `FilterSpeeds`, gap pacing and speculative selections.
 The relay was deleted by 93fd6ab, and `shares_one_address` and the credibility score by 33d53c3; their
-parents are the last commits with them. [docs/scheduling.md](../docs/scheduling.md) has the model.
+parents are the last commits with them. [docs/scheduling.md](../docs/internals/scheduling.md) has the model.
 
 S marks a figure from the farm simulator, and R one from real processes on an otherwise idle machine
 of 32 vCPUs. All are single runs of 8 to 15 s.

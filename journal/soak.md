@@ -54,3 +54,32 @@ copied the run's whole index, on any of 16 HTTP threads, and each thread's arena
 the index in place. Side by side with blocks of 100 ms, four nodes grew by 39 MB over 3,500 blocks before that change,
 and by 20 MB after it. The remaining 1.4 kB for each block and node is presumably the open run's index itself: 5 MB in a fill.
 With such short blocks the script still reports it as growth.
+
+## A fill with failures and an upgrade
+
+The goal is 30 minutes that record 99.8% of the offered triggers, with a clean audit and level memory.
+
+```sh
+bench/failures/measure_fill.py --sources 16 --interval 60 --upgrade build/next_release
+```
+
+The emulator sends the triggers and 16 sources, 99 kB an event, at 1,096 Hz. There are 15 filters of 8 slots and 4 storage nodes, 1% is kept, and transfer, pruning and scrubbing are on.
+Each minute a filter, a storage node, or the active manager with the etcd leader is killed or paused for 2 s. It takes about 3 cores.
+The upgrade begins after 85 s, since it replaces every process: in the middle, it would hide a leak from the comparison of the second and the last quarter.
+
+All three runs are of commit 3d9bedcf, on 32 cores that other work kept at a median load average of about 200. No event was incomplete, and the audits were clean.
+
+| Run | Recorded | Dead time | Late events | MB of the storage nodes; of the transfer, in the second and the last quarter |
+|---|--:|---|--:|---|
+| With `nice`, which does not rank a process against other sessions | 99.35% | 11.5 s | 36% | 139 to 158; 177 to 212 |
+| In a session of its own with a high priority | 99.99% | 0.16 s, all in the upgrade | 2.0% | 109 to 127; 127 to 149 |
+| The same, with one malloc arena and fixed thresholds of 128 kB | 99.99% | 0.15 s, all in the upgrade | 1.9% | 85 to 83; 132 to 143 |
+
+- **The first run was starved.** Half of its dead time was charged to the readouts' CPU, and it did not follow the failures. It also finalized the upgrade, and so found that
+  [readers take a newer ledger for a damaged one](bugs/new-next-release-ledger-read-as-damaged.md). The script no longer finalizes, because its launcher and exporter stay the old build.
+- **No failure cost dead time** in the other two. Three of their 31 recoveries each exceeded the limit, with up to 8 and 14 s. The host's disk is the likely cause: in the third run's intervals with late events,
+  processes waited for I/O 38% of the time, and otherwise 7%. That is a correlation, and no run on a quiet host confirms it.
+- **With default settings, the script reports growth** for the storage nodes and the transfer. The other roles changed by at most 11 MB. I expected malloc arenas in both, and was right only for the storage nodes.
+  The transfer's heap was 4 MB after 12 minutes and after 27, and it had 38 read buffers both times. Each has 8 MiB of huge pages, and a larger read touches a further one:
+  23 and then 27 buffers had touched two. The pool ends at 64 buffers, so at 512 MiB. Neither is a leak, and nothing was changed.
+- **A restart of the readouts stored 63 and 31 raw fragments** in those two runs, of a few events around each restart. Those events were complete. Presumably the front ends resent what the old process had not acknowledged.

@@ -37,14 +37,16 @@ uncertain, because those events need a live time; that block is never good anywa
 
 | Option | Result |
 |---|---|
-| Count only what the totals prove: the pause minus all live time of the reading | Sound, but a killed trigger node with 1 s of credit turns 1 s of every later pause into dead time, although 2,000 records show where that second was |
+| Count only what the totals prove: the pause minus all live time of the reading | Chosen in the end, because it alone is sound. A killed trigger node with 1 s of credit turns 0.87 to 0.98 s of a pause or stop in that outage into unmeasured dead time |
 | A pause that this process has sent counts as obeyed | The previous rule. It hid 2 s of busy time |
-| Subtract only the live time that does not fit between records that are at most 250 ms apart | Chosen. It is 0 in all 16 rows of `CommandInOutage` with hardware, and the whole live time if there are no records |
+| Subtract only the live time that does not fit between records that are at most 250 ms apart | Chosen first: it is 0 in all 16 rows of `CommandInOutage` with hardware. But a record proves only one live instant, and 1 s of busy time among dense records became paused time, without a mark |
+| A smaller gap than 250 ms | Not built. Busy intervals can be shorter than any gap |
+| Take hardware at its credit limit as busy after its last record | Not built. A restarted process does not know that limit, and hardware may stop at any margin below it |
 
 A pause is obeyed only if the plug-in's `get_paused_time` covers it, or if it was in force at the previous reading. The list of sent pauses is
-deleted, and so is the rule that lost records refute a pause. What remains assumed is that live time which dense records can explain lies among them.
-That is wrong only if the hardware is mostly busy between those records, and then live for over 250 ms in a pause without any trigger. Even then the
-live time is exact.
+deleted, and so is the rule that lost records refute a pause. The price is that the blocks with dead time in such an outage are not good, and that
+their dead time no longer names the trigger. Their live time is exact. Six rows of `CommandInOutage`, three other simulator tests and one unit test expected the guess.
+They now expect exactly the live time of the outage as the difference. So does `test_count_a_pause_during_an_outage_of_the_link_to_the_hardware`, which was overlooked at first.
 
 **The status.** Showing only committed totals would show no dead time during an outage of the log. The status keeps the trigger's totals,
 and gives the uncommitted part as provisional.
@@ -72,6 +74,25 @@ a silence is now `unknown`.
 **A cold start.** A hung manager and one that has resigned are equally silent, so no rule in the trigger can separate them. Naming no manager at all would
 lose the true case. A manager that is no longer active now sends `ManagerWait`, with the storage node that it waits for. The 2.77 s on a healthy manager became 2.76 s on the
 suspended `storage:0`.
+
+**A restart of the trigger.** The new process charged itself with all time since the end of its record. But dead time enters the record only once a manager
+has confirmed it, so the record also ends in an outage of the managers or of etcd.
+
+| Option | Verdict |
+|---|---|
+| Record unconfirmed dead time | A pause that a new manager has committed would become dead time |
+| Make every gap before a restart `unknown` | Sound, but a plain crash of the trigger would name no node |
+| Charge the rest to the manager | The new process has no evidence of that |
+| The manager sends the last interval in which it was listening and the trigger was silent or without its disk | Chosen. The rest of the gap is `unknown`, and not `unmeasured`, because a clock has measured it |
+
+The same holds for a late start. If the manager changes during the trigger's outage, or the trigger fails twice before it records anything, the earlier part is `unknown`.
+
+That rule made a power loss of all control nodes `unknown`: 1.71 of 1.73 s in the row `control_power_loss` of `test_fault_causes.py`, because no manager was listening.
+But the hardware had used up its credit after the end of the record, and a working trigger node records every event at once, also without a manager.
+So the first unrecorded event dates the failure. The trigger is charged from that event until 2 s after its new process has started, as after a stall.
+Without that bound, a manager that returns an hour later would have its hour charged to the trigger. A lost record gives no such evidence, and neither does the generator.
+An intermediate process that only waited for a manager leaves no trace, so its time counts as part of the trigger's outage.
+Asking the readouts when they lost the trigger would cover the generator too, but needs a new message field, and fails if they restart as well. It is not built.
 
 **One slow event.** The stall alarm used only the farm's bottleneck, which needs half of the filters to hang. If that is unknown, the alarm now names the filter
 that holds the event: 108 of 108 statuses, where none did before.

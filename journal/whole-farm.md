@@ -12,8 +12,8 @@ invisible in the manager's own CPU time.** The manager must therefore be frugal 
 
 Unless marked, figures are from 84 virtual machines: 16 sources of 1 kB, 1,500 filters of 8 slots, the 80 ms
 selection and the emulator's trigger. S marks the farm simulator. Each is a single run.
-[docs/scheduling.md](../docs/scheduling.md) has the resulting rules, and
-[docs/scale-out.md](../docs/scale-out.md) the current figures. 92b5397 is the last commit with `FilterHeartbeat`
+[docs/scheduling.md](../docs/internals/scheduling.md) has the resulting rules, and
+[The performance page](../docs/reference/performance.md#separate-machines) the current figures. 92b5397 is the last commit with `FilterHeartbeat`
 and the loopback constants.
 
 ## The manager's roofline

@@ -7,7 +7,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios ${PROJECT_SOURCE_DIR}/monitori
 install(FILES cluster.toml 60-talvik.conf DESTINATION share/talvik)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/journal
   DESTINATION share/doc/talvik)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/talvik OPTIONAL)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
+  DESTINATION share/doc/talvik OPTIONAL)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/talvik RENAME copyright)
 install(SCRIPT install_units.cmake)
 

@@ -1,5 +1,6 @@
 # The algorithms, as a library that tests and benchmarks can link too.
-add_library(talvik_calorimeter STATIC cell_kernels.cpp noise_kernels.cpp calorimeter_trigger.cpp)
+add_library(talvik_calorimeter STATIC cell_kernels.cpp noise_kernels.cpp calorimeter_trigger.cpp
+  source_threads.cpp)
 target_include_directories(talvik_calorimeter PUBLIC
   ${PROJECT_SOURCE_DIR}/plugins ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(talvik_calorimeter PROPERTIES CXX_VISIBILITY_PRESET hidden)

@@ -5,6 +5,7 @@
 #endif
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <new>
 
@@ -14,6 +15,29 @@ namespace talvik {
 namespace {
 
 constexpr size_t kPrefetchDistance = 2048;
+constexpr uint32_t kPolynomial = 0x82f63b78;  // Of CRC32C. All polynomials are bit-reflected.
+// Below this payload size, a new checksum costs less than the correction of the old one.
+constexpr size_t kMinCorrectedSize = 4096;
+
+constexpr uint32_t multiply_polynomials(uint32_t left, uint32_t right) {
+  uint32_t product = 0;
+  for (; left != 0; left <<= 1, right = right >> 1 ^ (right & 1) * kPolynomial)
+    product ^= (left >> 31) * right;
+  return product;
+}
+
+/// Returns the CRC register `state` after `size` further zero bytes.
+uint32_t append_zeros(uint32_t state, size_t size) {
+  static constexpr auto kFactors = [] {
+    std::array<uint32_t, 33> factors{1U << 23};  // x^8, and then its repeated squares.
+    for (size_t index = 1; index < factors.size(); ++index)
+      factors[index] = multiply_polynomials(factors[index - 1], factors[index - 1]);
+    return factors;
+  }();
+  for (; size != 0; size &= size - 1)
+    state = multiply_polynomials(state, kFactors[std::countr_zero(size)]);
+  return state;
+}
 
 /// Noise is a hash of each 32-bit word's index, so no lane depends on another and no state needs
 /// seeding. `Words` is a vector of uint32_t.
@@ -102,7 +126,6 @@ constexpr size_t kStagingSize = 64 << 10;
 
 /// Returns x^exponent modulo the CRC32C polynomial, bit-reflected.
 constexpr int64_t compute_power(int exponent) {
-  constexpr uint32_t kPolynomial = 0x82f63b78;
   uint32_t power = 1U << 31;
   for (; exponent > 0; --exponent) power = power >> 1 ^ (power & 1) * kPolynomial;
   for (; exponent < 0; ++exponent)
@@ -213,6 +236,19 @@ class LineChecksum {
 #endif
 
 }  // namespace
+
+void replace_cells(talvik_fragment_header* header, size_t offset, uint64_t cells,
+                   ChecksumSetter set_checksum) {
+  uint8_t* address = reinterpret_cast<uint8_t*>(header + 1) + offset;
+  uint64_t difference = 0;
+  std::memcpy(&difference, address, sizeof cells);
+  std::memcpy(address, &cells, sizeof cells);
+  if (header->payload_size < kMinCorrectedSize) return set_checksum(header);
+  // A CRC is linear, so it changes by the CRC of the difference.
+  difference ^= cells;
+  const uint32_t state = append_zeros(static_cast<uint32_t>(difference), 4) ^ difference >> 32;
+  header->checksum ^= append_zeros(state, header->payload_size - offset - 4);
+}
 
 void finish_noise_stores() {
 #if defined(__x86_64__)

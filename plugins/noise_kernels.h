@@ -16,6 +16,11 @@ struct NoiseKernel {
   void (*write_noise)(talvik_fragment_header* header, uint64_t seed, ChecksumSetter set_checksum);
 };
 
+/// Replaces the 8 cells at `offset` of the payload, and corrects the checksum. It reads nothing
+/// else of a large payload, which is in no cache.
+void replace_cells(talvik_fragment_header* header, size_t offset, uint64_t cells,
+                   ChecksumSetter set_checksum);
+
 /// Orders the stores of earlier write_noise calls before later stores, as seen by other cores.
 void finish_noise_stores();
 

@@ -1,21 +1,36 @@
 // The built-in source. A fragment is a pure function of the parameters, the source and the trigger.
+#include "base/cpu_count.h"
 #include "calorimeter_model.h"
 #include "format/fragment.h"
 #include "noise_kernels.h"
 #include "random_draws.h"
+#include "source_threads.h"
 #include "talvik/source.hpp"
 
 namespace talvik {
 namespace {
 
-void write_jet(uint8_t* cells, double drawn_energy) {
+// The bytes that one thread writes at a time.
+constexpr size_t kTaskSize = 128 << 10;
+constexpr size_t kPrefetchDistance = 3;
+
+// Non-temporal stores queue behind the ordinary stores to a header, so its cache miss must end
+// before they start.
+void prefetch_header(const FragmentHeader* header) {
+  __builtin_prefetch(reinterpret_cast<const uint8_t*>(header) - 1);
+  __builtin_prefetch(header + 1);
+}
+
+uint64_t create_jet(double drawn_energy) {
   // The cumulative share of the energy, in 32nds, before each cell.
   constexpr std::array<uint32_t, kJetCellCount + 1> kProfile{0, 1, 4, 10, 16, 22, 28, 31, 32};
   const uint32_t energy = std::min(static_cast<uint32_t>(drawn_energy), kMaxJetEnergy);
+  std::array<uint8_t, kJetCellCount> cells{};
   for (uint32_t cell = 0; cell < kJetCellCount; ++cell) {
     cells[cell] = kClusterThreshold + energy * kProfile[cell + 1] / kProfile.back() -
                   energy * kProfile[cell] / kProfile.back();
   }
+  return std::bit_cast<uint64_t>(cells);
 }
 
 class SyntheticSource {
@@ -34,7 +49,6 @@ class SyntheticSource {
     if (size_models_.empty()) throw std::invalid_argument("the parameter sizes must not be empty");
   }
 
-  // Sizes are drawn here because prefetch_later_header needs them in advance.
   void add_triggers(const talvik_trigger* triggers, size_t count) {
     if (2 * next_index_ >= std::ssize(pending_)) {
       pending_.erase(pending_.begin(), pending_.begin() + std::exchange(next_index_, 0));
@@ -46,33 +60,42 @@ class SyntheticSource {
     }
   }
 
-  size_t read_fragments(const talvik_fragment_batch& batch, int64_t /*now_ns*/) {
-    const size_t count =
-        fill_batch(batch, [this](auto* fragment) { return write_fragment(fragment); });
-    if (count > 0) finish_noise_stores();
+  size_t read_fragments(const talvik_fragment_batch& batch, int64_t now_ns) {
+    const auto pending = std::span(pending_).subspan(next_index_);
+    const talvik_buffer& buffer = batch.buffers[0];
+    size_t count = 0;
+    size_t size = 0;
+    task_ends_.assign(1, 0);
+    for (size_t task_offset = 0; count < std::min(pending.size(), batch.max_fragment_count) &&
+                                 size + batch.max_fragment_size <= buffer.size;
+         task_ends_.back() = ++count) {
+      if (size >= task_offset + kTaskSize) {
+        task_offset = size;
+        task_ends_.emplace_back();
+      }
+      batch.fragments[count] =
+          reinterpret_cast<FragmentHeader*>(static_cast<uint8_t*>(buffer.data) + size);
+      size += get_fragment_size(pending[count].payload_size);
+    }
+    const auto run_task = [&](size_t task) {
+      for (size_t index = task > 0 ? task_ends_[task - 1] : 0; index < task_ends_[task]; ++index) {
+        if (index + kPrefetchDistance < count)
+          prefetch_header(batch.fragments[index + kPrefetchDistance]);
+        write_fragment(batch.fragments[index], pending[index]);
+      }
+      finish_noise_stores();
+    };
+    if (task_ends_.size() > 1) {
+      static SourceThreads threads(count_usable_cpus() / 4);
+      threads.run_tasks(task_ends_.size(), run_task, size, Time(Duration(now_ns)));
+    } else if (count > 0) {
+      run_task(0);
+    }
+    next_index_ += static_cast<ptrdiff_t>(count);
     return count;
   }
 
  private:
-  bool write_fragment(talvik_fragment_header* fragment) {
-    if (next_index_ == std::ssize(pending_)) return false;
-    auto [trigger, random, size] = pending_[next_index_++];
-    *fragment = {.payload_size = size,
-                 .event = trigger.event,
-                 .trigger_time_ns = trigger.time_ns,
-                 .run = trigger.run,
-                 .source = source_};
-    prefetch_later_header(fragment, size);
-    kernel_.write_noise(fragment, random.draw_bits(), set_checksum_);
-    if (random.draw_uniform() < jet_probability_ && size >= kJetCellCount) {
-      auto* cells = reinterpret_cast<uint8_t*>(fragment + 1);
-      cells += random.draw_below(size - kJetCellCount + 1);
-      write_jet(cells, random.draw_exponential(kMeanJetEnergy));
-      set_checksum_(fragment);
-    }
-    return true;
-  }
-
   struct SizeModel : SizeParameters {
     FactorDistribution factors;
   };
@@ -83,18 +106,19 @@ class SyntheticSource {
     uint32_t payload_size;
   };
 
-  // Non-temporal stores queue behind the ordinary stores to a header, so its cache miss must end
-  // before they start. Readouts store consecutive fragments back to back.
-  void prefetch_later_header(const talvik_fragment_header* fragment, uint32_t payload_size) const {
-    constexpr ptrdiff_t kLeadFragmentCount = 2;
-    if (next_index_ + kLeadFragmentCount > std::ssize(pending_)) return;
-    auto address = reinterpret_cast<uintptr_t>(fragment) + get_fragment_size(payload_size);
-    for (const PendingFragment& later :
-         std::span(pending_).subspan(next_index_, kLeadFragmentCount)) {
-      address += get_fragment_size(later.payload_size);
+  void write_fragment(FragmentHeader* fragment, PendingFragment pending) const {
+    auto& [trigger, random, size] = pending;
+    *fragment = {.payload_size = size,
+                 .event = trigger.event,
+                 .trigger_time_ns = trigger.time_ns,
+                 .run = trigger.run,
+                 .source = source_};
+    kernel_.write_noise(fragment, random.draw_bits(), set_checksum_);
+    if (random.draw_uniform() < jet_probability_ && size >= kJetCellCount) {
+      const size_t offset = random.draw_below(size - kJetCellCount + 1);
+      replace_cells(fragment, offset, create_jet(random.draw_exponential(kMeanJetEnergy)),
+                    set_checksum_);
     }
-    __builtin_prefetch(reinterpret_cast<const void*>(address - 1));
-    __builtin_prefetch(reinterpret_cast<const void*>(address + sizeof *fragment));
   }
 
   uint32_t draw_size(const talvik_trigger& trigger, Random& random) const {
@@ -123,6 +147,7 @@ class SyntheticSource {
   NoiseKernel kernel_ = list_noise_kernels().front();
   std::vector<PendingFragment> pending_;
   ptrdiff_t next_index_ = 0;
+  std::vector<size_t> task_ends_;  // Indices of the fragments of one read.
 };
 
 constexpr talvik_source_plugin_v2 kPlugin = [] {

@@ -7,8 +7,10 @@
 #include <pybind11/stl/filesystem.h>
 
 #include <mutex>
+#include <nlohmann/json.hpp>
 
 #include "base/types.h"
+#include "offline/reader/histograms/histogram_query.h"
 #include "offline/reader/luminosity/luminosity_block_columns.h"
 #include "talvik/reader.h"
 
@@ -95,7 +97,7 @@ py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
 py::dict read_luminosity_blocks(const RunReader& run, double max_dead_time, double max_missing,
                                 double max_errors, double max_uncertainty,
                                 std::set<uint16_t> sources) {
-  const std::vector<LuminosityBlockRow> blocks = run.read_block_rows(
+  const std::vector<LuminosityBlockEntry> blocks = run.read_block_entries(
       {max_dead_time, max_missing, max_errors, max_uncertainty, std::move(sources)});
   py::dict columns;
   visit_block_columns([&]<class T, class Block>(const char* name, T Block::*member) {
@@ -119,7 +121,7 @@ py::dict read_path_counts(const RunReader& run) {
 
 py::dict read_type_dead_times(const RunReader& run) {
   py::dict columns;
-  for (auto& [type, dead_times_ns] : collect_type_dead_times(run.read_block_rows()))
+  for (auto& [type, dead_times_ns] : collect_type_dead_times(run.read_block_entries()))
     columns[py::int_(type)] = move_to_array(dead_times_ns);
   return columns;
 }
@@ -236,6 +238,14 @@ void bind_run(py::module_& module) {
             run.open_outcomes({first_event, end_event}));
       });
   module.def("list_runs", &list_runs, ReleaseGil());
+  module.def(
+      "query_histograms",
+      [](const std::filesystem::path& directory, RunNumber run, uint32_t first_block,
+         std::optional<uint32_t> end_block, const std::string& pattern) {
+        return query_histograms(directory, {run, first_block, end_block, pattern})
+            .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+      },
+      ReleaseGil());
 }
 
 }  // namespace

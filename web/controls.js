@@ -85,7 +85,7 @@ async function executeCommand(command) {
   } catch (error) {
     const reason = error.message.replace("; --force overrides this", "");
     setNote("command-result", `${label}: ${reason}`, true);
-    if (error.status === 401) openDialog(command, capitalize(reason), true);
+    if ([401, 403].includes(error.status)) openDialog(command, capitalize(reason), true);
     else if (reason !== error.message) openDialog({ ...command, force: true }, capitalize(reason));
   }
   getElement("controls").disabled = false;

@@ -11,6 +11,7 @@ const MAX_LOG_ENTRIES = 200;
 const RUNS_PER_PAGE = 20;
 const REFRESH_INTERVAL_MS = 5000;
 const LATENCY_POLL_INTERVAL_MS = 1000;
+const STAGES = ["assignment", "build", "slot_wait", "selection", "storage", "report", "commit"];
 const COUNT_NAMES = ["triggered", "accepted", "rejected", "incomplete", "vetoed"];
 
 let currentRun = 0;
@@ -34,7 +35,8 @@ function createRunRow(run) {
   return [button, formatTime(run.start_unix_time_s), formatDuration(run.duration_s),
     ["retired", "pruned"].find((state) => run[state]) ?? run.state,
     ...[run.triggered, run.accepted, run.incomplete].map(formatCount),
-    formatPercent(run.dead_time_fraction), formatAttribution(run.user, run.comment) + stop];
+    formatPercent(run.dead_time_fraction),
+    (run.playback ? "(playback) " : "") + formatAttribution(run.user, run.comment) + stop];
 }
 
 const refreshRuns = createRefresher(REFRESH_INTERVAL_MS, async () => {
@@ -58,6 +60,7 @@ function describeSummary(summary) {
   return [`Started ${formatTime(summary.unix_time_s)} UTC`, summary.state,
     formatDuration(summary.duration_s),
     ...COUNT_NAMES.slice(1).map((name) => `${formatCount(summary[name])} ${name}`),
+    ...(summary.reduced ? [`${formatCount(summary.reduced)} rejected with a record`] : []),
     `${formatPercent(summary.dead_time_fraction)} dead time`].join(" · ");
 }
 
@@ -158,6 +161,9 @@ function describeEvent(event) {
   const details = {
     "luminosity block": event.luminosity_block === undefined ? [] : [event.luminosity_block],
     "latency": event.latency_s === undefined ? [] : [formatMilliseconds(event.latency_s)],
+    "stages": event.stages_s && STAGES.map((stage) =>
+      `${stage.replace("_", " ")} ${formatMilliseconds(event.stages_s[stage])}`),
+    "last source": event.stages_s && [`readout:${event.last_source}`],
     "stored on": event.storage_nodes?.map((node) => `storage:${node}`),
     "missing": event.missing_sources?.map(({ source, reason }) => `readout:${source} (${reason})`),
     "paths": event.paths,

@@ -72,6 +72,8 @@ function renderBalance(status) {
   setText("recorded", status.run === 0 ? "" : formatRecordedFraction(status));
   setText("run-totals", [
     ...(status.menu.name ? [`selection ${status.menu.name} ${status.menu.version}`] : []),
+    ...(status.reduced ? [`${formatCount(status.reduced)} rejected with a record of ` +
+      `${formatCount(Math.round(status.reduced_bytes / status.reduced))} B`] : []),
     `${formatCount(status.vetoed)} vetoed`,
     `${formatPercent(status.dead_time_fraction)} dead time`,
     `${formatCount(status.reassigned)} reassigned`,

@@ -88,13 +88,31 @@ function describeReadout(map, index) {
   };
 }
 
+let previousDecidedCounts = [];
+
+function describePool(map, index) {
+  if (map.filter_pool[index] === null) return "";
+  return `, pool of filter:${map.filter_pool[index]}` +
+    (map.building_filters.includes(index) ? ", builds" : "") +
+    (map.dispatching_filters.includes(index) ? ", dispatches" : "");
+}
+
+/** A fast filter holds no event at most moments, so its decisions count as work too. */
 function describeFilter(map, index) {
   const state = map.filter_detailed_state[index];
   const eventCount = map.filter_assigned_events[index];
+  const decidedCount = map.filter_decided_events[index];
+  const isIdle = eventCount === 0 && decidedCount <= (previousDecidedCounts[index] ?? decidedCount);
   return {
-    state: state === "ok" && eventCount === 0 ? "idle" : state,
-    detail: `${describeState(state)}, ${eventCount} events assigned`,
+    state: state === "ok" && isIdle ? "idle" : state,
+    detail: `${describeState(state)}, ${eventCount} events assigned, ` +
+      `${formatCount(decidedCount)} decided${describePool(map, index)}`,
   };
+}
+
+function renderBusiestNodes(nodes) {
+  setTable("busiest-nodes", ["node", "thread", "link"], nodes.map((node) =>
+    [node.node, `${node.thread_busy_percent}%`, node.link_percent ? `${node.link_percent}%` : "–"]));
 }
 
 function describeMaximum(map, values, unit) {
@@ -128,5 +146,7 @@ export function renderNodes(status) {
   setText("readout-extremes",
     `Largest lag: ${describeMaximum(map, map.readout_lag_ms, " ms")}. ` +
     `Fullest buffer: ${describeMaximum(map, map.readout_occupancy_percent, "%")}.`);
+  previousDecidedCounts = map.filter_decided_events;
+  renderBusiestNodes(status.busiest_nodes);
   renderStorage(status);
 }

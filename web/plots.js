@@ -15,7 +15,7 @@ const PLOTS = [
   },
   {
     id: "latency-plot",
-    series: { mean_latency_s: "mean", max_latency_s: "max" },
+    series: { mean_latency_s: "mean", max_latency_s: "max", overhead_p999_s: "overhead p99.9" },
     minimumRange: 0.25,
     limit: 0.25,
     formatValue: formatMilliseconds,
@@ -29,7 +29,7 @@ const PLOTS = [
   },
 ];
 
-const getColor = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
+export const getColor = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 const getSeriesColor = (index) => getColor(["blue", "amber", "green"][index]);
 
 let samples = [];
@@ -48,7 +48,7 @@ export function addSamples(newSamples) {
     .filter((sample) => sample.unix_time_s > end - WINDOWS_S.at(-1));
 }
 
-function roundUpRange(value) {
+export function roundUpRange(value) {
   const power = 10 ** Math.floor(Math.log10(value));
   return power * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * power >= value * 0.9999);
 }

@@ -32,25 +32,32 @@ struct Workload {
 std::vector<Duration> run_node(const Workload& workload, uint16_t index) {
   EventLoop loop;
   storage::BufferPool pool(workload.config.memory);
-  const auto queue = create_disk_queue(workload.directory / std::to_string(index), loop);
-  storage::SegmentWriter writer(workload.config, *queue);
+  storage::SegmentWriter writer(workload.config, [&] {
+    return create_disk_queue(workload.directory / std::to_string(index), loop);
+  });
   Random random(index);
   std::vector<uint64_t> source(workload.batch_bytes / sizeof(uint64_t) + 1);
   std::ranges::generate(source, [&] { return random.draw_bits(); });
   std::vector<Duration> latencies;
   Time arrival_time = get_monotonic_time();
-  uint64_t segment_id = 0;
-  uint64_t offset = kSegmentAlignment;
+  constexpr size_t kQueueCount = storage::SegmentWriter::kMaxQueueCount;
+  std::array<uint64_t, kQueueCount> segment_counts{};
+  std::array<uint64_t, kQueueCount> offsets{};
+  offsets.fill(kSegmentAlignment);
   const auto add_batch = [&] {
     auto buffer = pool.acquire_buffer(workload.batch_bytes);
     std::memcpy(buffer->data, source.data(), buffer->size);  // As recv does.
     source[0] = compute_crc32c(buffer->get_view());
-    writer.add_write({segment_id, offset, buffer, [&, arrival_time](bool synced, Time now) {
-                        if (synced) latencies.push_back(now - arrival_time);
-                      }});
+    const size_t queue_index = writer.select_queue();
+    const uint64_t segment_id = segment_counts.at(queue_index) * kQueueCount + queue_index;
+    uint64_t& offset = offsets.at(queue_index);
+    writer.add_write(
+        {queue_index, segment_id, offset, buffer, [&, arrival_time](bool synced, Time now) {
+           if (synced) latencies.push_back(now - arrival_time);
+         }});
     offset += buffer->get_padded_view().size();
     if (offset >= workload.config.segment_size) {
-      ++segment_id;
+      ++segment_counts.at(queue_index);
       offset = kSegmentAlignment;
     }
   };

@@ -2,14 +2,19 @@
 
 import contextlib
 import json
+import re
+import statistics
 import subprocess
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 POLL_INTERVAL_S = 0.02
+MAX_GROWTH_FACTOR = 1.1
+MAX_MEMORY_GROWTH_MB = dict.fromkeys(
+    ["trigger", "readout", "manager", "filter", "storage", "etcd", "transfer"], 10.0)
 
 
 @contextlib.contextmanager
@@ -48,3 +53,28 @@ def list_node_processes(config: Path) -> dict[str, list[Path]]:
         for member in members:  # The loop also visits what it appends.
             members.extend(children[member.name])
     return processes
+
+
+def sum_memory(processes: Iterable[Path]) -> int:
+    """Returns the bytes of anonymous and shared memory. A shared page counts once."""
+    size = 0
+    for process in processes:
+        with contextlib.suppress(OSError):
+            text = (process / "smaps_rollup").read_text()
+            size += 1024 * sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", text)))
+    return size
+
+
+def list_growing_columns(samples: list[dict[str, float]],
+                         max_growth_mb: dict[str, float]) -> list[str]:
+    """A column grows if its median in the last quarter of `samples` exceeds that in the second
+    quarter both by MAX_GROWTH_FACTOR and by its entry in `max_growth_mb`."""
+    count = len(samples)
+    failures = []
+    for column, max_increase in max_growth_mb.items():
+        early, late = (statistics.median(sample[column] for sample in part) for part in
+                       (samples[count // 4:count // 2], samples[3 * count // 4:]))
+        print(f"{column}: median {early:.0f} MB in the second quarter, {late:.0f} in the last")
+        if late > max(MAX_GROWTH_FACTOR * early, early + max_increase):
+            failures.append(f"{column} grows")
+    return failures

@@ -15,34 +15,20 @@ import contextlib
 import math
 import re
 import shutil
-import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
 from pathlib import Path
 
-from local_cluster import get_status, list_node_processes, start_cluster
+from local_cluster import (MAX_MEMORY_GROWTH_MB, get_status, list_growing_columns,
+                           list_node_processes, start_cluster, sum_memory)
 
 DISK_PATTERNS = {"events": ["storage-*/events"], "etcd_disk": ["etcd-*"], "logs": ["logs"],
                  "records": ["storage-*/ledger", "trigger-*"]}
-ROLES = ["trigger", "readout", "manager", "filter", "storage", "etcd", "aggregator"]
-COLUMNS = [*ROLES, "transfer", *DISK_PATTERNS]
-# A column grows if its median in the last quarter exceeds that in the second quarter by both.
-MAX_GROWTH_FACTOR = 1.1
-MAX_GROWTH_MB = {**dict.fromkeys(COLUMNS, 10.0), "records": math.inf, "logs": math.inf,
+COLUMNS = [*MAX_MEMORY_GROWTH_MB, *DISK_PATTERNS]
+MAX_GROWTH_MB = {**MAX_MEMORY_GROWTH_MB, "events": 10.0, "records": math.inf, "logs": math.inf,
                  "etcd_disk": 200.0}  # Each of three members adds and deletes files of 64 MB.
-
-
-def sum_memory(processes: Iterable[Path]) -> int:
-    """Returns the bytes of anonymous and shared memory. A shared page counts once."""
-    size = 0
-    for process in processes:
-        with contextlib.suppress(OSError):
-            text = (process / "smaps_rollup").read_text()
-            size += 1024 * sum(map(int, re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", text)))
-    return size
 
 
 def sum_disk_use(data: Path, patterns: list[str]) -> int:
@@ -111,17 +97,6 @@ class Soak:
             time.sleep(min(interval_s, 10))
             self.take_sample()
 
-    def list_growing_columns(self) -> list[str]:
-        count = len(self.samples)
-        failures = []
-        for column in COLUMNS:
-            early, late = (statistics.median(sample[column] for sample in part) for part in
-                           (self.samples[count // 4:count // 2], self.samples[3 * count // 4:]))
-            print(f"{column}: median {early:.0f} MB in the second quarter, {late:.0f} in the last")
-            if late > max(MAX_GROWTH_FACTOR * early, early + MAX_GROWTH_MB[column]):
-                failures.append(f"{column} grows")
-        return failures
-
 
 def main() -> int:
     parser = argparse.ArgumentParser(
@@ -149,7 +124,7 @@ def main() -> int:
             soak.take_runs(duration_s, interval_s=min(arguments.minutes, 60))
         finally:
             soak.transfer.terminate()
-        failures = soak.list_growing_columns()
+        failures = list_growing_columns(soak.samples, MAX_GROWTH_MB)
         failures += [f"a process of a {role} node has ended"
                      for role, processes in initial_processes.items()
                      if not all(process.exists() for process in processes)]

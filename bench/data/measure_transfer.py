@@ -29,16 +29,21 @@ def main() -> None:
     parser.add_argument("--duration", default="8s", help="of the run, at 0.3 GB/s")
     parser.add_argument("--jobs", type=int, nargs="+", default=[1, 4, 8])
     parser.add_argument("--tls", action="store_true", help="read through HTTPS")
+    parser.add_argument("--compression", default="none", help="such as zstd or zstd:3")
+    parser.add_argument("--directory", default="/var/tmp", help="for the cluster and the files")
+    parser.add_argument("--url", help="an empty root:// directory that also gets the files")
     arguments = parser.parse_args()
     binary = arguments.binary
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+    with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         data, scenario, destination = (Path(directory, name) for name in ("data", "s.toml", "out"))
         config = ["--config", str(data / "cluster.toml")]
-        scenario.write_text(SCENARIO)
+        text = (f'{SCENARIO}selection.stream = '
+                f'[{{name = "untagged", compression = "{arguments.compression}"}}]\n')
+        scenario.write_text(text)
         if arguments.tls:
             credentials = Path(directory, "credentials")
             subprocess.check_output([binary, "credentials", credentials])
-            scenario.write_text(f'{SCENARIO}security.tls_directory = "{credentials}"')
+            scenario.write_text(f'{text}security.tls_directory = "{credentials}"')
         with start_cluster(binary, scenario, data):
             subprocess.check_output([binary, "ctl", "start", "--duration", arguments.duration,
                                      *config])
@@ -47,8 +52,10 @@ def main() -> None:
             for job_count in arguments.jobs:
                 shutil.rmtree(destination, ignore_errors=True)
                 evict_files(data)
+                urls = [f"{arguments.url}/jobs-{job_count}"] if arguments.url else []
                 time_command(f"transfer --jobs {job_count}",
-                             [binary, "transfer", str(destination), f"--jobs={job_count}", *config])
+                             [binary, "transfer", str(destination), *urls, f"--jobs={job_count}",
+                              *config])
             size = sum(file["size"] for path in destination.glob("*/blocks/*.json")
                        for file in json.loads(path.read_text())["files"])
             print(f"Each transfer wrote {size / 1e9:.2f} GB")

@@ -156,7 +156,6 @@ void measure_run(const Config& config, LocalCluster& cluster, int seconds, bool 
 
 void run_cluster(ClusterBenchmark& benchmark, const std::filesystem::path& directory, int seconds) {
   acquire_host_limits();
-  benchmark.overrides.emplace_back("cluster.aggregators=0");  // The emulated nodes use none.
   const Config scenario = parse_config(benchmark.scenario, "scenario", benchmark.overrides);
   const PortReservation ports(count_ports(scenario), std::nullopt);
   const Config config =

@@ -13,6 +13,7 @@
 #include "wire/filter_messages.h"
 #include "wire/manager_messages.h"
 #include "wire/menu_messages.h"
+#include "wire/pool_messages.h"
 #include "wire/pull_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -162,6 +163,7 @@ class EmulatedFilter final : public EmulatedNode {
            dispatch_message<Cancellation>(
                frame, [&](const auto& message) { blocks_.erase(message.attempt); }) ||
            dispatch_message<FragmentResponse>(frame, handle_response) ||
+           dispatch_message<PoolProbe>(frame, [&](const auto& /*probe*/) { send_status(now); }) ||
            handle_menu_message(frame) || EmulatedNode::handle_message(frame, now);
   }
 
@@ -223,17 +225,13 @@ class EmulatedFilter final : public EmulatedNode {
                     is_datagram ? Delivery::kDatagram : Delivery::kCopy);
   }
 
-  ProgressReport& get_progress(const Block& block) {
-    return sender_.get_progress(block.assignment);
-  }
-
   void start_selection(Block& block, Time now) {
     block.is_built = true;
-    sender_.handle_build_end();
-    get_progress(block).build =
-        BuildTimes{now - block.start_time, now - block.start_time, block.estimated_bytes};
+    sender_.add_build(block.assignment,
+                      {now - block.start_time, now - block.start_time, block.estimated_bytes});
     for (uint32_t index = 0; index < block.events.count; ++index) {
       Time& slot_time = *std::ranges::min_element(slot_times_);
+      if (block.assignment.is_pooled) slot_time = now;
       slot_time = std::max(slot_time, now) +
                   from_seconds(to_seconds(emulation_.event_time) * (0.5 + random_.draw_uniform()));
       verdicts_.emplace(slot_time, block.attempt, index);
@@ -245,25 +243,36 @@ class EmulatedFilter final : public EmulatedNode {
       const auto [time, id, index] = verdicts_.top();
       const auto block = blocks_.find(id);
       if (block == blocks_.end()) continue;
-      decide_event(block->second, index, now);
+      decide_event(block->second, index);
       if (++block->second.ended_count < block->second.events.count) continue;
+      sender_.handle_block_end(block->second.assignment);
       blocks_.erase(block);
-      sender_.handle_block_end();
     }
   }
 
-  void decide_event(Block& block, uint32_t index, Time now) {
+  void decide_event(Block& block, uint32_t index) {
     block.stages[index] = EventStage::kEnded;
-    ProgressReport& progress = get_progress(block);
-    ++progress.times.event_count;
-    progress.times.busy = progress.times.selection += emulation_.event_time;
+    SelectionTimes& times = sender_.get_times(block.assignment);
+    ++times.event_count;
+    times.busy = times.selection += emulation_.event_time;
+    const auto seconds = static_cast<float>(to_seconds(emulation_.event_time));
+    times.capped_sum += seconds;
+    times.capped_square_sum += seconds * seconds;
     const uint32_t event_bytes = block.estimated_bytes / block.events.count;
     const uint32_t payload_bytes =
         event_bytes -
         std::min<uint32_t>(event_bytes, sizeof(FragmentHeader) * config_.cluster.readouts);
+    std::optional<SlotOwner> owner;
+    if (block.assignment.is_pooled) {
+      const uint16_t member_count =
+          std::min<uint16_t>(emulation_.pool_size, config_.cluster.filters - get_pool());
+      owner = {static_cast<uint16_t>(get_pool() + random_.draw_below(member_count))};
+    }
     if (random_.draw_uniform() >= config_.scenario.selection.accept_fraction) {
-      sender_.handle_verdict(block.start_time, now);
-      return progress.rejected.push_back({index, payload_bytes});
+      AttemptProgress& progress =
+          sender_.add_rejected(block.assignment, {static_cast<uint16_t>(index), payload_bytes}, {});
+      if (owner) progress.owners.push_back(*owner);
+      return;
     }
     sender_.add_outcome(OutcomeReport{.outcome = {.run = block.run,
                                                   .first_event = block.events.first + index,
@@ -276,14 +285,18 @@ class EmulatedFilter final : public EmulatedNode {
                                       .trigger_incarnation = block.assignment.trigger_incarnation,
                                       .attempt = block.attempt,
                                       .menu_id = block.assignment.menu_id,
-                                      .fired_paths = {PathList{0}}},
-                        block.start_time, now);
+                                      .fired_paths = {PathList{0}},
+                                      .owner = owner});
   }
+
+  uint16_t get_pool() const { return id_.index - id_.index % emulation_.pool_size; }
 
   void send_status(Time now) {
     status_time_ = now;
     has_credit_ = now >= credit_time_;
-    manager_.send(FilterStatus{has_credit_ ? config_.selection.slots : 0, config_.filter.memory});
+    FilterStatus status{has_credit_ ? config_.selection.slots : 0, config_.filter.memory};
+    if (emulation_.pool_size > 1) status.pool = get_pool();
+    manager_.send(status);
   }
 
   using DueVerdict = std::tuple<Time, AttemptId, uint32_t>;

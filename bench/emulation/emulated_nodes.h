@@ -13,6 +13,8 @@ namespace talvik {
 /// Shared by all emulated nodes of a cluster, on any thread.
 struct Emulation {
   Duration event_time{};  ///< The time that a filter takes for each event of a block.
+  /// The filters of a slot pool. A pooled event finds a free slot at once, on a random member.
+  uint16_t pool_size = 1;
   /// If not 0, a filter accepts one block at a time, and at most one in this interval.
   Duration block_interval{};
   bool pulls_fragments = false;           ///< Filters fetch each block from readout 0.

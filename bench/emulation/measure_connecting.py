@@ -110,7 +110,6 @@ class Farm:
             filters = {options.filters}
             storage_nodes = {STORAGE_NODES}
             managers = 1
-            aggregators = 0
             etcd_members = 1
             [[host]]
             address = "{self.machines[0].address}"

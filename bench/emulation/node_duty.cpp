@@ -1,5 +1,5 @@
 // One real readout or filter with its production data rate and number of peers. See
-// docs/capacity.md.
+// docs/reference/capacity.md.
 #include <fmt/core.h>
 
 #include "emulation/cluster_benchmark.h"

@@ -50,6 +50,7 @@ class Outcomes:
     """The events with a known trigger time, in order."""
 
     trigger_seconds: NDArray[Any]
+    commit_seconds: NDArray[Any]
     outcome: NDArray[Any]
     is_late: NDArray[Any]
     unix_seconds: float
@@ -95,7 +96,7 @@ def load_outcomes(binary: str, source_arguments: list[str], run: int) -> Outcome
             outcome = columns["outcome"][:][has_time]
             latency_us = columns["latency_us"][:][has_time]
             return Outcomes(
-                time_ns[has_time] / 1e9, outcome,
+                time_ns[has_time] / 1e9, time_ns[has_time] / 1e9 + latency_us / 1e6, outcome,
                 ((latency_us > LATENCY_LIMIT_US) | (latency_us < 0)) & (outcome != INCOMPLETE),
                 file.attrs["unix_time_ns"] / 1e9, blocks["end_time_ns"][-1] / 1e9,
                 blocks["dead_time_ns"][:].sum() / 1e9,

@@ -27,7 +27,7 @@ READOUT_STALLS = ", ".join(
 READOUT_CRASH = '{{action="restart", target="readout:1", at="{0}s", for="2s"}}'
 # The readout closes no connection for 2 s, and then returns without its fragments.
 SILENT_CRASH = ('{{action="pause", target="readout:2", at="{0}s"}}, '
-                '{{action="restart", target="readout:2", at="{1}s"}}')
+                '{{action="restart", target="readout:2", at="{1}s", disk="empty"}}')
 # With 30 MB, a buffer holds 0.6 s of physics at 20 kHz, or 500 calibration fragments.
 CALIBRATION = ["readout.buffer_size=30MB", "selection.parameters.min_energy=1e9",
                f"selection.plugin={EXAMPLE_BUILD}/libenergy_selection.so"]

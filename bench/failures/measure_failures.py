@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the cost of each failure in docs/failures.md, and prints one line per failure.
+"""Measures the cost of each failure in docs/reference/failures.md, and prints one line per failure.
 
 Each group of failures is one audited run, in which every failure has a window of its own.
 
@@ -51,7 +51,8 @@ def list_machine_failures(silent_action: str, filter_count: int) -> list[Case]:
              for name, (targets, needs_return) in machines.items()]
     # A host that loses power closes no connection, and returns without its fragments.
     return [*cases, Case("readout_power_loss",
-                         f"{silent_action} readout:3 for='1.9s'; restart readout:3 after=1.85",
+                         f"{silent_action} readout:3 for='1.9s';"
+                         " restart readout:3 disk='empty' after=1.85",
                          16, needs_return=True)]
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the cases of docs/network.md and appends one line for each to a JSON Lines file.
+"""Measures the cases of docs/internals/network.md, and appends each to a JSON Lines file.
 
 Example:
     bench/rates/measure_network.py 'incast/.*' 'straggler/.*' --straggler-rate 20kHz

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs each scenario of a directory at its best known rate and at twice that, and prints a table.
 
-A run is "rated" if it meets the criteria of docs/running.md, and "held" if it misses only those on
-latency. The exit status is 1 if a run fails its audit, or ends without a report.
+A run is "rated" if it meets the criteria of docs/reference/commands.md, and "held" if it misses
+only those on latency. The exit status is 1 if a run fails its audit, or ends without a report.
 """
 
 import argparse

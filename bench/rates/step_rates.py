@@ -40,7 +40,7 @@ def is_held(report: dict[str, Any]) -> bool:
 
 
 def meets_criteria(report: dict[str, Any]) -> bool:
-    """Applies the definition of the rated rate in docs/running.md."""
+    """Applies the definition of the rated rate in docs/reference/commands.md."""
     latency_ms = max(report["latency_ms"]["p999"], report["accepted_latency_ms"]["p999"] or 0)
     return is_held(report) and bool(latency_ms <= 250)
 

@@ -33,17 +33,23 @@ std::vector<Jet> DijetTrigger::find_jets(std::vector<Hit> hits) const {
   const fastjet::ClusterSequence sequence(cells, {fastjet::antikt_algorithm, kJetRadius});
   std::vector<Jet> jets;
   for (const fastjet::PseudoJet& jet : fastjet::sorted_by_pt(
-           fastjet::SelectorAbsEtaMax(kMaxJetEta)(sequence.inclusive_jets(min_jet_pt_gev_)))) {
+           fastjet::SelectorAbsEtaMax(kMaxJetEta)(sequence.inclusive_jets(min_jet_pt_gev_ / 2)))) {
     jets.push_back({static_cast<float>(jet.pt()), static_cast<float>(jet.eta()),
                     static_cast<float>(jet.phi_std())});
   }
   return jets;
 }
 
+std::vector<Jet> DijetTrigger::select_hard_jets(std::vector<Jet> jets) const {
+  std::erase_if(jets, [this](const Jet& jet) { return jet.pt_gev < min_jet_pt_gev_; });
+  return jets;
+}
+
 std::vector<uint32_t> DijetTrigger::find_paths(const std::vector<Jet>& jets) const {
   std::vector<uint32_t> paths;
-  if (jets.size() >= 2) paths.push_back(0);
+  if (select_hard_jets(jets).size() >= 2) paths.push_back(0);
   if (!jets.empty() && jets[0].pt_gev > 2 * min_jet_pt_gev_) paths.push_back(1);
+  if (jets.size() >= 2) paths.push_back(kSoftDijetPath);
   return paths;
 }
 

@@ -18,7 +18,8 @@ int main(int argc, char** argv) {
     const uint64_t event_count = std::stoull(argv[4]);
     for (uint64_t event = 0; event < event_count; ++event) {
       const std::vector<dijet::Jet> jets = trigger.find_jets(digitizer.digitize_event(run, event));
-      if (!trigger.find_paths(jets).empty()) std::cout << event << '\n';
+      const std::vector<uint32_t> paths = trigger.find_paths(jets);
+      if (!paths.empty() && paths.front() != dijet::kSoftDijetPath) std::cout << event << '\n';
     }
   } catch (const std::exception& error) {
     std::cerr << "select_offline: " << error.what() << '\n';

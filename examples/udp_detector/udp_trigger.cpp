@@ -56,6 +56,7 @@ class UdpTrigger {
       counters_.reset();
       sequence_ = 0;
       previous_clock_ns_ = 0;
+      executed_serial_ = 0;
     }
     if (transition.sequence != sequence_) {
       sequence_ = transition.sequence;
@@ -82,6 +83,7 @@ class UdpTrigger {
 
   void set_credit_limit(uint64_t limit, int64_t /*now_ns*/) {
     command_.credit_limit = limit;
+    receive_statuses();  // The answer repeats the records that the command does not acknowledge.
     send_command();
   }
 
@@ -160,6 +162,7 @@ class UdpTrigger {
     const bool is_reordered = status.clock_ns < std::exchange(previous_clock_ns_, status.clock_ns);
     const bool follows_loss = status.serial == 0 && status.first_record > command_.next_record;
     if (is_reordered || follows_loss) return;
+    if (status.serial != 0) executed_serial_ = status.serial;
     const uint64_t end_record = status.first_record + status.record_count;
     if (status.record_count > 0)
       command_.next_record = std::min(command_.next_record, status.next_event);
@@ -182,7 +185,7 @@ class UdpTrigger {
                  .dead_time_ns = status.dead_time_ns,
                  .clock_ns = status.clock_ns};
     paused_time_ns_ = status.paused_time_ns;
-    if (status.serial < transition_serial_ || result_ != TALVIK_PENDING) return;
+    if (executed_serial_ < transition_serial_ || result_ != TALVIK_PENDING) return;
     result_ = TALVIK_OK;
     // A further kStart would begin the run again in a detector that has lost power.
     if (command_.operation == Operation::kStart) command_.operation = Operation::kResume;
@@ -194,6 +197,7 @@ class UdpTrigger {
   Status status_{};
   uint64_t sequence_ = 0;           // Of the latest transition.
   uint64_t transition_serial_ = 0;  // Of its first command.
+  uint64_t executed_serial_ = 0;    // Of the last status, which its continuations lack.
   int result_ = TALVIK_PENDING;
   uint64_t highest_token_ = 0;
   int64_t previous_clock_ns_ = 0;  // Of the last status.

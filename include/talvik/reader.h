@@ -78,6 +78,7 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   static constexpr uint32_t kCountIsLowerBound = 1024;
   /// The hardware's trigger counter disagreed with its records or with the fragments.
   static constexpr uint32_t kCountDisputed = 2048;
+  static constexpr uint32_t kPlayback = 4096;  ///< Its run has played recorded events back.
 
   int64_t live_time_ns = 0;
   int64_t uncertain_live_time_ns = -1;  ///< The true live time may differ by this much.
@@ -94,7 +95,6 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   std::vector<std::string> conditions_versions;
 };
 
-/// A row of the luminosity block table in Python and HDF5.
 struct LuminosityBlockRow : LuminosityBlockDetails {
   uint64_t paused_vetoed = 0;     ///< Vetoes in paused time. `vetoed` does not include them.
   uint64_t uncertain_vetoed = 0;  ///< The true number of vetoes may differ by this much.
@@ -103,13 +103,19 @@ struct LuminosityBlockRow : LuminosityBlockDetails {
   std::map<uint16_t, int64_t> type_dead_times_ns;
 };
 
+/// A row of the luminosity block table in Python and HDF5.
+struct LuminosityBlockEntry : LuminosityBlockRow {
+  uint64_t reduced = 0;  ///< The part of `rejected` that has a record.
+};
+
 /// Bytes that the selection attached to an event.
 struct StoredProduct {
   std::string name;
   std::span<const uint8_t> data;  ///< 8-byte aligned.
 };
 
-/// An accepted or incomplete event, with every checksum verified.
+/// An accepted or incomplete event, or the record of a rejected one that only reduced streams keep.
+/// Every checksum is verified.
 struct StoredEvent {
   uint32_t run = 0;
   uint64_t event = 0;
@@ -124,7 +130,8 @@ struct StoredEvent {
   std::shared_ptr<const void> memory;  ///< One allocation that holds `fragments` and `products`.
   std::vector<uint16_t> path_indices;  ///< Of all trigger paths that kept the event, in order.
   std::vector<StoredProduct> products;
-  /// Its stream dropped fragments. Those are null, but their sources are not in `missing_sources`.
+  /// It is a record, or its stream dropped fragments. Those are null, but their sources are not in
+  /// `missing_sources`.
   bool reduced = false;
   /// This and `luminosity_block` are unset if the release that stored the event kept them only in
   /// the outcome table. 65535 means that the type is unknown.
@@ -141,6 +148,7 @@ struct OutcomeColumns {
   static constexpr uint8_t kSelectionError = 1;
   static constexpr uint8_t kLatencyBound = 2;       ///< `latency_us` is only an upper bound.
   static constexpr uint8_t kTriggerRecordLost = 4;  ///< The time and type are unknown.
+  static constexpr uint8_t kReduced = 8;            ///< It is rejected, and has a record.
 
   std::vector<uint64_t> event;
   std::vector<uint8_t> outcome;  ///< OutcomeKind.
@@ -217,8 +225,11 @@ class RunReader {
   /// Likewise, with their prescales, path counts and quality.
   std::vector<LuminosityBlockDetails> read_block_details(
       const BlockConditions& conditions = {}) const;
-  /// Likewise, with all columns.
+  /// Likewise, with their further vetoes and dead times.
   std::vector<LuminosityBlockRow> read_block_rows(const BlockConditions& conditions = {}) const;
+  /// Likewise, with all columns.
+  std::vector<LuminosityBlockEntry> read_block_entries(
+      const BlockConditions& conditions = {}) const;
   /// For `talvik replay`. The type is not public.
   RunMenu read_menus() const;
 

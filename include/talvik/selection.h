@@ -10,6 +10,24 @@ extern "C" {
 
 #define TALVIK_MAX_PATH_COUNT 4096
 
+/* `bin_count` equal bins from `lower` to `upper`, or the bins between `edges`. A bin includes its
+ * lower edge. An axis also has an underflow bin, and an overflow bin, which takes NaN too. */
+typedef struct talvik_axis {
+  const char* label; /* May be NULL. At most 255 bytes. */
+  uint32_t bin_count;
+  double lower;
+  double upper;
+  const double* edges; /* NULL, or `bin_count` + 1 ascending values that replace the two above. */
+} talvik_axis;
+
+typedef struct talvik_histogram {
+  uint32_t struct_size;
+  uint32_t axis_count; /* 1 or 2. */
+  const talvik_axis* axes;
+  const char* name;  /* 1 to 255 letters, digits, '_', '-', '.' and '/'. */
+  const char* title; /* May be NULL. At most 255 bytes. */
+} talvik_histogram;
+
 typedef struct talvik_selection_context {
   uint32_t struct_size;
   uint32_t source_count;
@@ -19,6 +37,14 @@ typedef struct talvik_selection_context {
   /* The host's sizeof(talvik_event). A host whose context lacks this field sets neither
    * `luminosity_block` nor `trigger_type`, and never calls `load_conditions`. */
   size_t event_struct_size;
+  void* host; /* Private to the host. */
+  /* Only during `create`, by one thread at a time. Copies `histogram`, and sets `id`, which counts
+   * from 0. All instances must book the same histograms: at most 16,384 with distinct names, and
+   * 2^21 bins in all. Otherwise it returns TALVIK_FAILED, and the host refuses the instance. */
+  int (*book_histogram)(const struct talvik_selection_context* context,
+                        const talvik_histogram* histogram, uint32_t* id);
+  /* Only during `create`. Declares that the selection calls `add_path_time`. */
+  void (*book_path_times)(const struct talvik_selection_context* context);
 } talvik_selection_context;
 
 /* The strings must stay valid until `destroy`. */
@@ -40,8 +66,9 @@ typedef struct talvik_conditions {
   char version[128];
 } talvik_conditions;
 
-/* The result of one `select` call, and valid only during it. `select` must not assign to its
- * fields. */
+/* The result of one event. It is valid during `select`, or from `submit` until `complete`. A
+ * plug-in must not assign to its fields. Any threads may call its functions, also at the same time.
+ */
 typedef struct talvik_selection_output {
   uint32_t struct_size;
   uint32_t path_count;
@@ -56,6 +83,20 @@ typedef struct talvik_selection_output {
   size_t error_capacity;
   void* host; /* Private to the host. */
   void (*report_undeclared_path)(struct talvik_selection_output* output, uint32_t path);
+  /* Adds `weight` to the bin of `coordinates`, one for each axis. It counts if this attempt gives
+   * the event its verdict. An event may have 4 MiB of fills: 4 bytes for each with a weight of 1,
+   * and 12 for any other. On invalid arguments it returns TALVIK_FAILED, and the event is stored
+   * with the selection_error flag. */
+  int (*fill_histogram)(struct talvik_selection_output* output, uint32_t id,
+                        const double* coordinates, size_t coordinate_count, double weight);
+  /* Charges processor time to `path`, whether or not it fires. It is a fill in every other way. */
+  int (*add_path_time)(struct talvik_selection_output* output, uint32_t path, int64_t cpu_time_ns);
+  /* These two are NULL in `select`. This one ends an event of `submit`, exactly once. `status` is
+   * what `select` would return. */
+  void (*complete)(struct talvik_selection_output* output, int status);
+  /* Optional. While `is_current` is not 0, a crash of the calling thread is this event's fault. The
+   * host finds the cause of any other crash by repeating the events that it had submitted. */
+  void (*set_current)(struct talvik_selection_output* output, int is_current);
 } talvik_selection_output;
 
 /* Marks `path` as fired. Unless it is below `path_count`, it returns TALVIK_FAILED, and the event
@@ -67,7 +108,7 @@ static inline int talvik_fire_path(talvik_selection_output* output, uint32_t pat
       output->report_undeclared_path(output, path);
     return TALVIK_FAILED;
   }
-  output->path_bits[path / 64] |= UINT64_C(1) << (path % 64);
+  __atomic_fetch_or(&output->path_bits[path / 64], UINT64_C(1) << (path % 64), __ATOMIC_RELAXED);
   return TALVIK_OK;
 }
 
@@ -100,6 +141,25 @@ typedef struct talvik_selection_plugin_v2 {
    * stores the event with the selection_error flag, without a call of `select`, and logs `error`.
    */
   int (*load_conditions)(void* instance, talvik_conditions* conditions, char* error,
+                         size_t error_capacity);
+  /* Optional. A filter calls it between two events, once every event of a luminosity block has its
+   * outcome, if this instance has selected one of them. It may block for
+   * `selection.conditions_timeout`. Any result but TALVIK_OK logs `error`. */
+  int (*end_block)(void* instance, uint32_t run, uint32_t luminosity_block, char* error,
+                   size_t error_capacity);
+  /* Optional. Likewise for a run, after its last `end_block`. */
+  int (*end_run)(void* instance, uint32_t run, char* error, size_t error_capacity);
+  /* Optional. It replaces `select`, and one instance then takes the events of all slots. `count` is
+   * at least 1. The events are of one luminosity block, and each stays valid until any thread calls
+   * its output's `complete`; the two arrays are valid only during the call. The call may block, and
+   * the next one then gets all events that have arrived meanwhile. `load_conditions`, `end_block`
+   * and `end_run` do not wait for the events of earlier calls. */
+  void (*submit)(void* instance, const talvik_event* const* events,
+                 talvik_selection_output* const* outputs, size_t count);
+  /* Optional. Called once after `create` with the read-only memory that holds every payload, to map
+   * it for a device. Such an instance is not forked. Returns TALVIK_OK, or TALVIK_FAILED with a
+   * NUL-terminated message in `error`. */
+  int (*register_memory)(void* instance, const void* data, size_t size, char* error,
                          size_t error_capacity);
 } talvik_selection_plugin_v2;
 

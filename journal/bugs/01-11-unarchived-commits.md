@@ -1,6 +1,6 @@
 # 1.11 `restore-log` makes events incomplete that were accepted or rejected
 
-**Partly fixed.** The data is kept. The outcomes are not, and cannot be.
+**A proven limit.** The data is kept. The outcomes are not, and cannot be.
 
 - **Found in** the project's own records. It has no script. The test below reproduces it, by putting earlier archives back
   under a killed cluster.
@@ -44,7 +44,8 @@ What remains is to put a commit on more disks before it counts, the third option
 from all of etcd's to those and two archives, and not the result: the test, which also rolls the archives back, would still fail.
 The manual promises a commit while one disk that holds it remains, and `etcd_members` already sets that number.
 
-**Tests.** `test_keep_both_copies_of_events_whose_commit_is_lost`. `test_keep_outcomes_of_events_whose_commit_is_lost` is
-expected to fail.
+**Tests.** `test_keep_both_copies_of_events_whose_commit_is_lost`. `test_report_events_whose_commit_is_lost` checks that the
+events are incomplete, the ledger has the action, the audit warns, and `good-blocks` omits their blocks. The audit's warning was missing.
+That test replaced one that was expected to fail, because it demanded the outcomes that no restoration can know.
 
 **Cost.** A query waits for a ledger sync that is in progress. `unrecorded/` stays until an operator removes it.

@@ -12,3 +12,4 @@
 - **What stays.** A backlog of incomplete events waits for storage alone, and no order drains it sooner.
 - **Tests.** `BacklogPolicyTest`.
 - **Cost.** Fresh events are late for the rest of a drain that lasts over 8 s.
+- **Replaced.** A drain of 80 s must keep fresh events timely, so the rule is gone; see [outages.md](../outages.md#the-drain).

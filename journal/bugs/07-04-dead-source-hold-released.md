@@ -17,5 +17,5 @@
 
 **Cost.** After a repair by a restart or a resync, the hold lasts until the next test trigger, up to 1 s.
 
-**Limit, by reading.** A source that is dead from the instant of a restart, and whose whole credit fires before that
+**Limit**, which `DeclareSourceDownAfterOneTimeoutIfItIsDeadFromARestartOn` shows as an expected failure. A source that is dead from the instant of a restart, and whose whole credit fires before that
 first status, is down after two timeouts instead of one. Its credit holds the trigger meanwhile.

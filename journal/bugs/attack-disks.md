@@ -40,6 +40,7 @@ Such a copy still equals a rolled-back disk, and the manual asks for `--renew`.
 - A formatted disk that no surviving record names is a replacement. It cannot differ from a disk that was formatted a moment ago.
 - By reading: at the upgrade itself, an outdated etcd directory of the *current* generation is adopted, because a member that was down looks the same. A loss needs two missing mounts, a third member that is behind,
   and commits that no storage node has archived. The manual's upgrade, between runs and without alarms, leaves none.
+  It was later reproduced and [fixed](../formatted-disks.md#an-old-etcd-directory-of-the-current-generation).
 
 ## Changed tests
 

@@ -33,6 +33,15 @@ states it can be late too. A manager could withhold a late entry and revoke it, 
 got it. So the other design needs a state "pruned but kept" in every reader and in the repair, and a tool that returns such events. I
 did not build it. The limit stays in docs/transfer.md.
 
+A later review looked for a simpler design, by reasoning alone, and found none. [The proof](../late-prune.md) shows why, and that the delay itself loses nothing.
+
+| Option | Why a late deletion remains |
+|---|---|
+| Make the write conditional on an etcd lease | The lease's expiry passes through the same stalled log, behind the write |
+| Record that a late entry is revoked | That record can be late too, and a successor delivers the deletion meanwhile |
+| Delete on a fresh confirmation, and record the prune afterwards | A node that was down deletes on that record, however late |
+| Delete only on a fresh confirmation | Only a pause between the clock check and `unlink` remains. But the manual permits moving pruned files to tape, and then no receipt can be renewed: a node that was down keeps its share until an operator forces the deletion |
+
 ## What held
 
 35c09291 was killed in a run while its follower pruned. This build continued to the same destination without `format`. At 2 kHz on

@@ -9,11 +9,11 @@ Tester: a model that wrote none of [the rule](../unmeasured-time.md).
 | A manager that regained the run clock from a readout committed its estimate of an undated pause. The pause became the trigger's dead time, without a mark | The manager marks the command as undated, and commits the estimate only once the record has passed it | `MarkUndatedPauseAlthoughManagersRegainRunClock` |
 | After an unmeasured start, a second restart of the trigger without its first record lost the mark, because the managers had a run clock by then | The mark no longer depends on that clock | `MarkOutageDuringStartAlthoughTriggerLosesItsFirstRecord` |
 | The gap of a damaged record was charged to the trigger | It is unmeasured | `keep_every_chunk_after_a_damaged_one` |
-| Busy time among dense records becomes paused time if the hardware then misses a pause, and is live in it without triggers. The live time is exact | Open | `KeepBusyTimeAmongDenseRecordsBeforeUndeliveredPause`, expected to fail |
+| Busy time among dense records becomes paused time if the hardware then misses a pause, and is live in it without triggers. The live time is exact | Records no longer locate live time | `KeepBusyTimeAmongDenseRecordsBeforeUndeliveredPause` |
 
 A flag in the manager's memory alone would be lost in a further restart, and one in the ledger needs a new field in the checkpoint.
-Withholding the estimate needs neither. The open bug has the same counters and records as hardware that has used up its credit.
-Marking both would reject a block at nearly every pause in an outage of the trigger node.
+Withholding the estimate needs neither. The last bug has the same counters and records as hardware that has used up its credit.
+Both are now marked, which rejects blocks at nearly every pause in an outage of the trigger node.
 
 ## Held
 

@@ -35,7 +35,7 @@ new incarnation as its checksum. Hardware keeps its stamps, so its claim revokes
   fragment with the substitute. Revoking such blocks would discard the valid copies behind one hanging event. I tried to substitute no stamp
   below the last decided event: 76 of 2,500 seeds then failed with `lost stamp`, because an event is assigned without one.
   Seeds 800871, 801021 and 801856 look alike. No trace shows a substitute that reaches a readout, so the checker may be too strict: it expects
-  the stamp of the filter's assignment. I left the checker unchanged.
+  the stamp of the filter's assignment. I left the checker unchanged. It was right: see [the fix](../generator-restarts.md).
 - Seed 703883 (`unbalanced`) also failed before these fixes: the trigger's disk is replaced twice, and the hardware loses power. The
   ledger marks the count as a lower bound, but the checker does not allow the omitted event. I did not find out which is wrong.
 

@@ -70,7 +70,7 @@ The saturated throughput is 4.7% lower in the median, which lies within the rang
 |---|---|---|
 | `reference`, saturated: GB/s | 14.06, 15.04, 14.17 | **13.37**, 14.66, 13.77 |
 
-The saturated throughput is 2.8% lower in the median, and lower in each pair. The 60 s runs of f31ed79 are in [performance.md](../../docs/performance.md#slices-of-production).
+The saturated throughput is 2.8% lower in the median, and lower in each pair. The 60 s runs of f31ed79 are in [one-host-figures](../one-host-figures.md#runs-of-60-s).
 `production_tail` and `production_filters` repeat the figures of 2552c5e. **`production_farm` does not:** its p99.9 is 423, 441 and 544 ms, where 2552c5e had 1,743, 250 and 245 ms on another day.
 So 40 s runs of `production_farm` at 100 kHz followed, alternating. None had dead time.
 

@@ -35,7 +35,7 @@ By the code, a majority of correct readouts outvotes the faulty one. Both seeds 
 - `is_alarm_justified` refuses it: `is_acknowledged_record_lost` holds, but `has_common_lag` does not.
 - With that one check disabled, the seed passes all the others, including `unbalanced`.
 
-**Not verified.** The [manual](../../docs/connect-your-detector.md) prescribes a dispute for an event without a record or fragment, so the check seems to lack a case:
+**Not verified.** The [manual](../../docs/reference/trigger-hardware.md) prescribes a dispute for an event without a record or fragment, so the check seems to lack a case:
 fragments lost in a restart of every readout. But the manual also lets the live time decide after such a restart, and it was not examined why the alarm
 precedes that decision. At worst, the product raises a needless alarm. Only the seed tests this.
 

@@ -1,6 +1,7 @@
 # A backlog that drains through a full link can make fresh events late
 
-**Open.** No event is lost, and there is no dead time.
+**Fixed.** The backlog's minimum share exceeded the spare capacity; [outages.md](../outages.md#the-drain) has the cause. The test has its limit again.
+The rest of this page describes the bug while it was open.
 
 - **Found by** the farm simulator's `test_backlog_drains_behind_fresh_events_with_the_spare_capacity`, after an unrelated message had
   grown by 9 bytes. Each later commit moved the failure between its cases `filter_link` and `readout_link`.

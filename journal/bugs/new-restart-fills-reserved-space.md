@@ -17,3 +17,4 @@ place, and syncs the file and its directory.
 **Cost.** One more read and write of the file on a full disk.
 
 **Limits.** A copy-on-write file system, and the repair of a damaged file, still need space for a whole ledger file.
+`StorageNodeTest.archive_after_restart_on_nearly_full_copy_on_write_disk` is expected to fail.

@@ -1,4 +1,4 @@
-"""Reads the events and outcomes of Talvik runs. See docs/data-access.md.
+"""Reads the events and outcomes of Talvik runs. See docs/reference/data-access.md.
 
 An unknown directory, run or stream raises InputError, a ValueError. Data with no good copy raises
 RuntimeError.
@@ -15,11 +15,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._reader import EventReader, InputError, RawFragment, RunReader, StoredEvent, list_runs
+from .histograms import Histogram, Histograms, fetch_histograms, load_histograms
 from .live import LiveEvent, Subscription, subscribe
 from .outcome import Outcome
 
-__all__ = ["Event", "EventIterator", "Flag", "InputError", "LiveEvent", "Outcome", "QualityFlag",
-           "RawFragment", "Run", "Subscription", "list_runs", "subscribe"]
+__all__ = ["Event", "EventIterator", "Flag", "Histogram", "Histograms", "InputError", "LiveEvent",
+           "Outcome", "QualityFlag", "RawFragment", "Run", "Subscription", "fetch_histograms",
+           "list_runs", "load_histograms", "subscribe"]
 
 _UINT64_MAX = 2**64 - 1
 
@@ -32,6 +34,7 @@ class Flag(enum.IntFlag):
     SELECTION_ERROR = 1
     LATENCY_BOUND = 2
     TRIGGER_RECORD_LOST = 4
+    REDUCED = 8
 
 
 class QualityFlag(enum.IntFlag):
@@ -49,10 +52,12 @@ class QualityFlag(enum.IntFlag):
     MISSING_FILES = 512
     COUNT_IS_LOWER_BOUND = 1024
     COUNT_DISPUTED = 2048
+    PLAYBACK = 4096
 
 
 class Event:
-    """An accepted or incomplete event whose checksums have been verified."""
+    """An accepted or incomplete event, or the record of a rejected one that only reduced streams
+    keep. Its checksums have been verified."""
 
     def __init__(self, stored: StoredEvent, reader: RunReader) -> None:
         self._stored = stored

@@ -21,7 +21,9 @@ _CERTIFICATE_NAME = "talvik-api"
 class ApiClient:
     """Its requests raise ConnectionError for a failure that may pass, and otherwise InputError."""
 
-    def __init__(self, cluster: PathArgument, token: str | None, ca_file: PathArgument | None):
+    def __init__(self, cluster: PathArgument, token: str | None, ca_file: PathArgument | None,
+                 read_timeout_s: float = _REQUEST_TIMEOUT_S):
+        self._read_timeout_s = read_timeout_s
         self._headers: dict[str, str] = {}
         if isinstance(cluster, str) and cluster.startswith(("http://", "https://")):
             self._manager_urls = [cluster]
@@ -59,6 +61,7 @@ class ApiClient:
                 if self._tls_context:
                     connection.sock = self._tls_context.wrap_socket(
                         connection.sock, server_hostname=_CERTIFICATE_NAME)
+                connection.sock.settimeout(self._read_timeout_s)
                 connection.request("GET", path, headers=self._headers)
                 response = connection.getresponse()
                 body = response.read()

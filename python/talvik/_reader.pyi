@@ -76,3 +76,7 @@ class RunReader:
 
 
 def list_runs(data_directory: str | PathLike[str], /) -> list[int]: ...
+
+
+def query_histograms(directory: str | PathLike[str], run: int, first_block: int,
+                     end_block: int | None, pattern: str, /) -> str: ...

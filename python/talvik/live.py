@@ -1,4 +1,4 @@
-"""Samples the events of a running cluster. See docs/operations.md."""
+"""Samples the events of a running cluster. See docs/reference/monitoring.md."""
 
 import math
 import struct
@@ -26,6 +26,7 @@ _SAMPLE_CONTEXT = struct.Struct("<IH")
 _FRAGMENT_HEADER = struct.Struct("<4xI8xq4xH2x")
 _INCOMPLETE_FLAG = 1
 _SELECTION_ERROR_FLAG = 2
+_REDUCED_FLAG = 4
 
 
 @dataclass(eq=False)
@@ -130,7 +131,9 @@ class Subscription(Iterator[LiveEvent]):
             self._path_names = [path["name"] for path in menu["paths"]]
         if run == self._menu_run:  # An earlier run may have had other paths.
             outcome = Outcome.INCOMPLETE if flags & _INCOMPLETE_FLAG else Outcome.ACCEPTED
-            event = LiveEvent(run, number, outcome if flags or path_indices else Outcome.REJECTED,
+            if flags & _REDUCED_FLAG or not (flags or path_indices):
+                outcome = Outcome.REJECTED
+            event = LiveEvent(run, number, outcome,
                               bool(flags & _SELECTION_ERROR_FLAG),
                               [self._path_names[index] for index in path_indices],
                               *_SAMPLE_CONTEXT.unpack_from(data, size))

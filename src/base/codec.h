@@ -36,6 +36,19 @@ concept Sequence = requires(T value) {
   value.resize(0);
 };
 
+/// A field that the encodings of cluster versions below `FirstVersion` lack. Decoding one of those
+/// leaves `value` unchanged.
+template <uint16_t FirstVersion, class T>
+struct Since {
+  T value{};
+  TALVIK_FIELDS(value)
+  bool operator==(const Since&) const = default;
+};
+
+/// A stored struct whose first field, `version`, is the cluster version of its own encoding.
+template <class T>
+concept SelfVersioned = T::kHasOwnVersion;
+
 /// About 18 years. It limits the magnitude of a Duration outside a vector, so that sums and
 /// differences of a few decoded ones cannot overflow.
 inline constexpr Duration kMaxEncodedDuration{int64_t{1} << 59};
@@ -43,15 +56,25 @@ inline constexpr Duration kMaxEncodedDuration{int64_t{1} << 59};
 /// Appends encoded values to a buffer that it does not own.
 class Encoder {
  public:
-  explicit Encoder(Bytes& output) : output_(output) {}
+  /// It omits each Since field of a later version than `version`.
+  explicit Encoder(Bytes& output, uint16_t version = UINT16_MAX)
+      : output_(output), version_(version) {}
 
   void write_bytes(ByteView bytes);
   void write(const Scalar auto& value) { write_bytes(view_object(value)); }
   void write(Duration value) {
     write(std::clamp(value, -kMaxEncodedDuration, kMaxEncodedDuration).count());
   }
-  void write(const Structure auto& value) {
+  template <Structure T>
+  void write(const T& value) {
+    const uint16_t outer_version = version_;
+    if constexpr (SelfVersioned<T>) version_ = value.version;
     value.visit_fields([this](const auto&... fields) { (this->write(fields), ...); });
+    if constexpr (SelfVersioned<T>) version_ = outer_version;
+  }
+  template <uint16_t FirstVersion, class T>
+  void write(const Since<FirstVersion, T>& field) {
+    if (version_ >= FirstVersion) write(field.value);
   }
   template <Sequence T>
   void write(const T& values) {
@@ -80,13 +103,16 @@ class Encoder {
 
  private:
   Bytes& output_;
+  uint16_t version_;
 };
 
 /// Reads encoded values from untrusted input. Each `read` returns false on malformed input.
 /// An enum may hold any value of its underlying type afterwards.
 class Decoder {
  public:
-  explicit Decoder(ByteView input) : input_(input) {}
+  /// `input` lacks each Since field of a later version than `version`.
+  explicit Decoder(ByteView input, uint16_t version = UINT16_MAX)
+      : input_(input), version_(version) {}
 
   ByteView get_remaining() const { return input_; }
 
@@ -101,8 +127,20 @@ class Decoder {
     return read_bytes(&value, sizeof value) && value >= -kMaxEncodedDuration &&
            value <= kMaxEncodedDuration;
   }
-  bool read(Structure auto& value) {
-    return value.visit_fields([this](auto&... fields) { return (this->read(fields) && ...); });
+  template <Structure T>
+  bool read(T& value) {
+    const uint16_t outer_version = version_;
+    if constexpr (SelfVersioned<T>) {
+      if (!Decoder(input_).read(version_)) return false;
+    }
+    const bool is_valid =
+        value.visit_fields([this](auto&... fields) { return (this->read(fields) && ...); });
+    if constexpr (SelfVersioned<T>) version_ = outer_version;
+    return is_valid;
+  }
+  template <uint16_t FirstVersion, class T>
+  bool read(Since<FirstVersion, T>& field) {
+    return version_ < FirstVersion || read(field.value);
   }
   template <Sequence T>
   bool read(T& values) {
@@ -151,19 +189,20 @@ class Decoder {
   }
 
   ByteView input_;
+  uint16_t version_;
 };
 
 template <class T>
-Bytes encode(const T& value) {
+Bytes encode(const T& value, uint16_t version = UINT16_MAX) {
   Bytes output;
-  Encoder(output).write(value);
+  Encoder(output, version).write(value);
   return output;
 }
 
 /// Returns `std::nullopt` unless `input` is exactly one encoded T.
 template <class T>
-[[nodiscard]] std::optional<T> decode(ByteView input) {
-  Decoder decoder(input);
+[[nodiscard]] std::optional<T> decode(ByteView input, uint16_t version = UINT16_MAX) {
+  Decoder decoder(input, version);
   T value{};
   if (!decoder.read(value) || !decoder.get_remaining().empty()) return std::nullopt;
   return value;

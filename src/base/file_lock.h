@@ -20,10 +20,12 @@ class FileLock {
 
   /// Opens or creates `path`, unlocked. Throws std::system_error on failure.
   explicit FileLock(const std::filesystem::path& path);
+  explicit FileLock(FileDescriptor file) : file_(std::move(file)) {}
 
   /// Returns false at once if another process holds a conflicting lock. Throws std::system_error on
   /// any other failure.
   bool set_mode(Mode mode);
+  int get_descriptor() const { return file_.get(); }
 
  private:
   FileDescriptor file_;

@@ -5,18 +5,18 @@
 namespace talvik {
 namespace {
 
-constexpr std::array<std::string_view, kRoleCount> kRoleNames = {
-    "trigger", "readout", "manager", "filter", "storage", "etcd", "aggregator"};
+constexpr auto kRoleNames = std::to_array<std::string_view>(
+    {"trigger", "readout", "manager", "filter", "storage", "etcd", "aggregator"});
 
 }  // namespace
 
 std::string_view get_role_name(Role role) {
   const auto index = static_cast<size_t>(role);
-  return index < kRoleCount ? kRoleNames[index] : "unknown";
+  return index < kRoleNames.size() ? kRoleNames[index] : "unknown";
 }
 
 std::optional<Role> parse_role(std::string_view name) {
-  for (size_t index = 0; index < kRoleCount; ++index) {
+  for (size_t index = 0; index < kRoleNames.size(); ++index) {
     if (kRoleNames[index] == name) return static_cast<Role>(index);
   }
   return std::nullopt;
@@ -34,7 +34,6 @@ bool should_dial(NodeId dialer, NodeId listener) {
     case Role::kTrigger:
       return dialer.role == Role::kReadout;
     case Role::kReadout:
-    case Role::kAggregator:
       return dialer.role == Role::kFilter;
     case Role::kStorage:
       return dialer.role == Role::kFilter ||

@@ -8,8 +8,10 @@
 
 namespace talvik {
 
-enum class Role : uint8_t { kTrigger, kReadout, kManager, kFilter, kStorage, kEtcd, kAggregator };
-inline constexpr size_t kRoleCount = 7;
+enum class Role : uint8_t { kTrigger, kReadout, kManager, kFilter, kStorage, kEtcd };
+inline constexpr size_t kRoleCount = 6;
+/// No node has this role. Only the notices and configurations of earlier builds name it.
+inline constexpr auto kFormerAggregatorRole = static_cast<Role>(6);
 
 struct NodeId {
   Role role = Role::kTrigger;
@@ -25,8 +27,7 @@ std::optional<Role> parse_role(std::string_view name);
 /// Returns a name such as "readout:17".
 std::string format_node_id(NodeId node);
 
-/// True if `dialer` opens and reopens the one connection between the two nodes. Of the
-/// aggregators, a filter dials only its own.
+/// True if `dialer` opens and reopens the one connection between the two nodes.
 bool should_dial(NodeId dialer, NodeId listener);
 
 }  // namespace talvik

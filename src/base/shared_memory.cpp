@@ -9,7 +9,7 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kHugePageSize = 2 << 20;
+constexpr size_t kHugePageSize = SharedMemory::kHugePageSize;
 // MADV_COLLAPSE, Linux 6.1 and later. It works although shmem_enabled is "never" by default.
 constexpr int kMadviseCollapse = 25;
 
@@ -23,6 +23,23 @@ void* find_aligned_range(size_t size) {
 }
 
 }  // namespace
+
+void collapse_huge_pages(MutableByteView bytes) {
+  const size_t offset = reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageSize;
+  uint8_t* start = bytes.data() - offset;
+  const size_t size = (offset + bytes.size()) / kHugePageSize * kHugePageSize;
+  // The kernel collapses only ranges that have a page.
+  for (size_t page = kHugePageSize; page <= size; page += kHugePageSize) {
+    static_cast<void>(*static_cast<volatile uint8_t*>(start + page - 1));
+  }
+  madvise(start, size, kMadviseCollapse);
+}
+
+FileDescriptor create_buffer_file() {
+  FileDescriptor file(memfd_create("talvik-fragments", MFD_CLOEXEC));
+  check_system_call(static_cast<bool>(file), "memfd_create");
+  return file;
+}
 
 SharedMemory SharedMemory::create_memory(const char* name, size_t size) {
   FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
@@ -44,14 +61,11 @@ SharedMemory::SharedMemory(FileDescriptor file, Access access) : file_(std::move
   madvise(address, size, MADV_DONTDUMP);
 }
 
-void SharedMemory::populate(size_t size) const {
-  size = std::min(round_up(size, kHugePageSize), bytes_.size());
-  // The kernel collapses only ranges that have a page.
-  for (size_t offset = 0; offset < size; offset += kHugePageSize) {
-    static_cast<void>(*static_cast<volatile uint8_t*>(&bytes_[offset]));
-  }
-  madvise(bytes_.data(), size / kHugePageSize * kHugePageSize, kMadviseCollapse);
-  check_system_call(madvise(bytes_.data(), size, MADV_POPULATE_WRITE) == 0, "MADV_POPULATE_WRITE");
+void SharedMemory::populate(size_t size, size_t offset) const {
+  const MutableByteView bytes = bytes_.subspan(offset);
+  size = std::min(round_up(size, kHugePageSize), bytes.size());
+  collapse_huge_pages(bytes.first(size));
+  check_system_call(madvise(bytes.data(), size, MADV_POPULATE_WRITE) == 0, "MADV_POPULATE_WRITE");
 }
 
 SharedMemory::~SharedMemory() { munmap(bytes_.data(), bytes_.size()); }

@@ -4,6 +4,8 @@
 
 #include <string_view>
 
+#include "base/cluster_version.h"
+
 namespace talvik {
 
 /// Returns a text such as "0.1.0".
@@ -12,5 +14,7 @@ std::string_view get_version();
 /// Returns 12 digits of the source's Git commit, followed by "-dirty" if tracked files were
 /// modified. Returns "unknown" for a source tree that is neither a clone nor from `git archive`.
 std::string_view get_commit();
+
+Build get_own_build();
 
 }  // namespace talvik

@@ -8,7 +8,6 @@
 #include "deploy/deployment.h"
 #include "deploy/plugin_check.h"
 #include "deploy/resources.h"
-#include "etcd/etcd_endpoints.h"
 #include "plugin/selection/menu_setup.h"
 
 namespace talvik {
@@ -40,8 +39,8 @@ void check_unprivileged_congestion_control(const Config& config) {
 /// Loads each plug-in library, but creates no instance, so it touches no hardware.
 void check_named_files(const Config& config) {
   check_cluster_plugins(config);
+  if (config.playback) check_node_plugins(config, list_local_nodes(config));
   check_selection_library(config);
-  find_tls_files(config, TlsIdentity::kClient);
   check_network_requirements(config, list_local_nodes(config));
   check_unprivileged_congestion_control(config);
 }

@@ -6,7 +6,7 @@
 #include "config/disk_label.h"
 #include "config/load.h"
 #include "deploy/data_directory.h"
-#include "offline/transfer/destination.h"
+#include "offline/transfer/remote_destination.h"
 #include "transport/local_address.h"
 
 namespace talvik {
@@ -16,7 +16,7 @@ struct FormatOptions {
   ClusterOptions cluster;
   std::vector<std::string> selectors;
   bool renews = false;
-  std::vector<std::filesystem::path> destinations;
+  std::vector<std::string> destinations;
 };
 
 /// Returns the nodes of this machine that `selectors` name, and that have a disk.
@@ -64,10 +64,11 @@ int format_nodes(const FormatOptions& options) {
   return 0;
 }
 
-int format_destinations(const std::vector<std::filesystem::path>& paths) {
-  for (const std::filesystem::path& path : paths) {
-    fmt::print("{} is formatted as the destination {}\n", path.string(),
-               format_destination_id(format_destination(path).id));
+int format_destinations(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    const DestinationId id = is_remote_url(path) ? RemoteDestination::format(path).get_id()
+                                                 : format_destination(path).id;
+    fmt::print("{} is formatted as the destination {}\n", path, format_destination_id(id));
   }
   return 0;
 }
@@ -81,7 +82,7 @@ SubcommandAction define_format(CLI::App& parser) {
                   "Give a formatted directory a new disk id, and keep its files");
   parser
       .add_option("--destination", options->destinations,
-                  "Instead, directories to which `transfer` and `copy` may prune")
+                  "Instead, directories or root:// URLs to which `transfer` and `copy` may prune")
       ->excludes("nodes", "--renew");
   return [options] {
     return options->destinations.empty() ? format_nodes(*options)

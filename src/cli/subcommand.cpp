@@ -32,11 +32,19 @@ std::map<std::string, Subcommand>& get_subcommands() {
 void refuse_urls_as_paths(CLI::App& parser) {
   const auto check_path = [](const std::string& text) -> std::string {
     if (!std::regex_search(text, std::regex("^[A-Za-z][A-Za-z0-9+.-]*://"))) return {};
-    return text + " is a URL, but only paths are supported; mount that storage and give its path";
+    return text +
+           " is a URL, but only the destinations of a transfer may be one, with root:// or "
+           "roots://; mount that storage and give its path";
   };
-  for (const char* name :
-       {"directory", "destination", "--destination", "--to", "--data", "--report", "--output"}) {
+  for (const char* name : {"directory", "--to", "--data", "--report", "--output"}) {
     if (CLI::Option* option = parser.get_option_no_throw(name)) option->check(check_path);
+  }
+  for (const char* name : {"destination", "--destination"}) {
+    if (CLI::Option* option = parser.get_option_no_throw(name)) {
+      option->check([=](const std::string& text) {
+        return std::regex_search(text, std::regex("^roots?://")) ? "" : check_path(text);
+      });
+    }
   }
 }
 

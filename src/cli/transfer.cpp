@@ -8,6 +8,7 @@
 #include "deploy/data_directory.h"
 #include "offline/reader/pending_losses.h"
 #include "offline/transfer/durable_destination.h"
+#include "offline/transfer/remote_destination.h"
 #include "service/control/client.h"
 
 namespace talvik {
@@ -21,6 +22,7 @@ constexpr Duration kPublicationMargin = 15s;
 struct Arguments {
   DataOptions data;
   TransferOptions transfer;
+  std::vector<std::string> destinations;
   std::optional<RunNumber> run;
 };
 
@@ -136,6 +138,18 @@ class MemberReloader {
 int run_transfer(Arguments arguments) {
   DataOptions& data = arguments.data;
   TransferOptions& options = arguments.transfer;
+  for (const std::string& destination : arguments.destinations) {
+    if (is_remote_url(destination)) {
+      options.remote_urls.push_back(destination);
+    } else {
+      options.destinations.emplace_back(destination);
+    }
+  }
+  if (options.destinations.empty()) {
+    throw InputError(
+        "a transfer to a URL also needs a directory, in which it writes and verifies the files "
+        "before their upload");
+  }
   if (arguments.run) options.first_run = options.last_run = *arguments.run;
   if (!data.directory.empty() && find_launcher(data.directory)) {
     data.cluster_file = get_cluster_file_path(data.directory);
@@ -174,7 +188,8 @@ SubcommandAction define_transfer(CLI::App& parser) {
   const auto arguments = std::make_shared<Arguments>();
   TransferOptions& options = arguments->transfer;
   parser
-      .add_option("destination", options.destinations, "Directories, each of which gets all files")
+      .add_option("destination", arguments->destinations,
+                  "Directories and root:// URLs, each of which gets all files")
       ->required();
   parser.add_option("--config", arguments->data.cluster_file,
                     "Read from the running nodes of this cluster file");

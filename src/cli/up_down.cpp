@@ -18,6 +18,10 @@ std::shared_ptr<ServiceOptions> add_service_options(CLI::App& parser) {
 }
 
 int start_cluster(ServiceOptions options) {
+  options.create_environment = [](const Config& cluster) {
+    return std::bind_front(&Testbed::get_process_environment, std::make_shared<Testbed>(cluster));
+  };
+  if (const std::optional<int> exit_status = resume_service(options)) return *exit_status;
   const Config config = load_service_config(options);
   if (needs_private_network(config)) {
     throw InputError(
@@ -30,9 +34,6 @@ int start_cluster(ServiceOptions options) {
   options.applies_fragment_faults = !config.scenario.faults.empty();
   if (options.applies_fragment_faults)
     std::cerr << "only the fragment faults of [[fault]] apply; the rest need talvik run\n";
-  options.create_environment = [](const Config& cluster) {
-    return std::bind_front(&Testbed::get_process_environment, std::make_shared<Testbed>(cluster));
-  };
   return start_service(config, options);
 }
 

@@ -20,8 +20,6 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role) {
       return cluster.storage_nodes;
     case Role::kEtcd:
       return cluster.etcd_members;
-    case Role::kAggregator:
-      return cluster.aggregators;
   }
   return 0;
 }
@@ -42,12 +40,50 @@ std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selec
   return nodes;
 }
 
+NodeId get_process_node(const Config& config, NodeId node) {
+  if (node.role == Role::kReadout) node.index = config.nodes.at(node).first_source;
+  return node;
+}
+
+std::vector<NodeId> list_process_nodes(const Config& config, const std::vector<NodeId>& nodes) {
+  std::vector<NodeId> processes;
+  std::set<NodeId> listed;
+  for (const NodeId node : nodes) {
+    const NodeId process = get_process_node(config, node);
+    if (listed.insert(process).second) processes.push_back(process);
+  }
+  return processes;
+}
+
+std::vector<NodeId> list_hosted_nodes(const Config& config, NodeId node) {
+  const NodeId process = get_process_node(config, node);
+  std::vector<NodeId> nodes;
+  for (node = process; config.nodes.contains(node) && get_process_node(config, node) == process;
+       ++node.index) {
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
 double get_mean_byte_rate(const Config& config) {
   double event_size = 0;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     event_size += get_mean_payload_size(config, source) + sizeof(FragmentHeader);
   }
   return config.load.rate * event_size;
+}
+
+SelectionConfig get_filter_selection(const Config& config, uint16_t filter) {
+  SelectionConfig selection = config.selection;
+  selection.slots = config.nodes.at({Role::kFilter, filter}).slots;
+  if (selection.exclusive) selection.worker_threads = selection.slots;
+  return selection;
+}
+
+uint64_t count_farm_slots(const Config& config) {
+  uint64_t count = 0;
+  for (const auto& [node, settings] : config.nodes) count += settings.slots;
+  return count;
 }
 
 uint64_t get_max_event_size(const Config& config) {

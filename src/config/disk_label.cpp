@@ -63,18 +63,19 @@ std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
   if (match[3].matched)
     label.disk_id = std::stoull(match[3], nullptr, 16) ^ hash_creation_time(directory);
   label.is_adopted = match[4].matched;
-  if (label.ledger_version <= kLedgerVersion) return label;
+  if (label.ledger_version <= kNewestClusterVersion) return label;
   throw InputError(fmt::format(
       "a build with ledger version {} has used the disk of {:.300}, and this build has version {}; "
       "install the newer build again",
-      label.ledger_version, label.owner, kLedgerVersion));
+      label.ledger_version, label.owner, kNewestClusterVersion));
 }
 
 // Builds before ledger version 5 compare the whole file with its first line, and so refuse it.
 void write_disk_label(const fs::path& directory, const DiskLabel& label) {
-  const std::string text = fmt::format(
-      "{}\nledger version {}\ndisk {:016x}{}\n", label.owner, kLedgerVersion,
-      label.disk_id ^ hash_creation_time(directory), label.is_adopted ? " adopted" : "");
+  const std::string text = fmt::format("{}\nledger version {}\ndisk {:016x}{}\n", label.owner,
+                                       std::max<uint32_t>(label.ledger_version, kLedgerVersion),
+                                       label.disk_id ^ hash_creation_time(directory),
+                                       label.is_adopted ? " adopted" : "");
   if (!fs::exists(directory / kDiskLabelName))
     return replace_file(directory / kDiskLabelName, text);
   // A write in place needs no new block, so it also succeeds on a full disk.
@@ -105,7 +106,9 @@ bool format_disk(const Config& config, NodeId node, bool renews) try {
   }
   if (!renews && is_formatted(directory)) return false;
   create_durable_directories(directory);
-  write_disk_label(directory, {.owner = owner, .disk_id = draw_system_random() | 1});
+  write_disk_label(directory, {.owner = owner,
+                               .ledger_version = label ? label->ledger_version : 0,
+                               .disk_id = draw_system_random() | 1});
   return true;
 } catch (const std::system_error& error) {
   throw InputError(

@@ -1,4 +1,4 @@
-// The file `identity`, which makes a directory the disk of one node (docs/formats.md).
+// The file `identity`, which makes a directory the disk of one node (docs/internals/formats.md).
 #pragma once
 
 #include "config/config.h"
@@ -11,7 +11,7 @@ inline constexpr const char* kLauncherLockName = "launcher.lock";
 
 struct DiskLabel {
   std::string owner;            ///< Such as "storage:1 of cluster NAME".
-  uint32_t ledger_version = 0;  ///< Of the newest build that has used the directory.
+  uint32_t ledger_version = 0;  ///< The cluster version that its files may have.
   uint64_t disk_id = 0;         ///< See base/disk_id.h. 0 before ledger version 6.
   bool is_adopted = false;      ///< The upgrade has drawn `disk_id`, and not `talvik format`.
 };
@@ -23,10 +23,10 @@ inline bool has_disk(NodeId node) {
 std::string format_disk_owner(const Config& config, NodeId node);
 
 /// Returns `std::nullopt` if `directory` has no label. Throws std::system_error if it is
-/// unreadable, and InputError if a build with a newer ledger version has written it.
+/// unreadable, and InputError if this build lacks its ledger version.
 std::optional<DiskLabel> read_disk_label(const std::filesystem::path& directory);
 
-/// Stores `label` durably, with this build's ledger version. Throws std::system_error on failure.
+/// Stores `label` durably, with at least kLedgerVersion. Throws std::system_error on failure.
 void write_disk_label(const std::filesystem::path& directory, const DiskLabel& label);
 
 /// True if the label of `directory` has a disk id, or if an earlier release has stored a ledger, a

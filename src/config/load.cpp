@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "config/released_config.h"
 #include "config/scenario/reader.h"
 
 namespace talvik {
@@ -25,18 +26,6 @@ void read_root(TableReader& root, Config& config) {
   read_workload(root, config);
   const NodeTargets node_targets = read_deployment(root, config);
   read_testbed(root, node_targets, config);
-}
-
-/// Returns an empty string if `path` is empty.
-std::string read_secret(const std::filesystem::path& path, std::string_view key) {
-  if (path.empty()) return {};
-  std::string secret = read_text_file(path, key);
-  secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
-  if (secret.size() < kMinSecretSize) {
-    throw InputError(
-        fmt::format("{} {} must have at least {} characters", key, path.string(), kMinSecretSize));
-  }
-  return secret;
 }
 
 Config read_config(std::string_view text, const std::string& name,
@@ -62,6 +51,12 @@ void check_runnable(const Config& config, const std::filesystem::path& path,
         "{} takes {} bytes with one array element per line, and the limit is {}; let the plug-in "
         "read long tables from a file",
         path.string(), config.text.size(), kMaxResolvedSize));
+  }
+  if (config.playback && std::ranges::any_of(config.scenario.generator.type_fractions,
+                                             [](TypeFraction type) { return type.fraction > 0; })) {
+    throw InputError(
+        fmt::format("{}: a playback has only trigger type 0, so trigger.type.fraction must be 0",
+                    path.string()));
   }
   if (const uint64_t size = get_max_event_size(config); size > kMaxEventSize) {
     throw InputError(fmt::format(
@@ -98,7 +93,7 @@ Config parse_config(std::string_view text, const std::string& name,
 }
 
 Config parse_recorded_config(std::string_view text, const std::string& name) {
-  return read_config(text, name, {}, TableReader::UnknownKeys::kRemove);
+  return read_config(remove_aggregators(text), name, {}, TableReader::UnknownKeys::kRemove);
 }
 
 Duration read_recorded_latency_limit(std::string_view text) {
@@ -109,14 +104,33 @@ Duration read_recorded_latency_limit(std::string_view text) {
   }
 }
 
+std::string read_secret(const std::filesystem::path& path, std::string_view key) {
+  if (path.empty()) return {};
+  std::string secret = read_text_file(path, key);
+  secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
+  if (secret.size() < kMinSecretSize) {
+    throw InputError(
+        fmt::format("{} {} must have at least {} characters", key, path.string(), kMinSecretSize));
+  }
+  return secret;
+}
+
 Config load_config(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
   const std::string text = read_text_file(path, "the configuration");
   Config config = parse_config(text, path, overrides);
   check_runnable(config, path, text.starts_with(kClusterFileHeader));
-  config.cluster.secret = read_secret(config.security.secret_file, "security.secret_file");
+  // An operator's credentials lack the secret. See check_secret.
+  if (std::error_code error; exists(config.security.secret_file, error) || error)
+    config.cluster.secret = read_secret(config.security.secret_file, "security.secret_file");
   config.security.api_token =
       read_secret(config.security.api_token_file, "security.api_token_file");
   return config;
+}
+
+void check_secret(const Config& config) {
+  if (config.security.secret_file.empty() || !config.cluster.secret.empty()) return;
+  throw InputError(fmt::format("security.secret_file {} does not exist, but a node needs it",
+                               config.security.secret_file.string()));
 }
 
 void copy_selection(Config& config, const Config& source) {

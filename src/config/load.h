@@ -27,9 +27,15 @@ Duration read_recorded_latency_limit(std::string_view text);
 /// purpose in errors.
 std::string read_text_file(const std::filesystem::path& path, std::string_view description);
 
+/// Reads a secret or a token, which `key` names in errors. Returns "" if `path` is empty.
+std::string read_secret(const std::filesystem::path& path, std::string_view key);
+
 /// Parses the file at `path`, and reads the secret and the API token that it names.
 Config load_config(const std::filesystem::path& path,
                    const std::vector<std::string>& overrides = {});
+
+/// Throws if the secret that `config` names is absent, which load_config allows.
+void check_secret(const Config& config);
 
 /// Where the launcher runs a scenario.
 struct LocalDeployment {

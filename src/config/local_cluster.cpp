@@ -61,7 +61,7 @@ void limit_resident_memory(const Config& config, uint64_t total_limit,
   uint64_t preferred_count = 0;
   for (uint16_t filter = 0; filter < filter_count; ++filter) {
     total_size += get_resident_memory(config, filter);
-    preferred_count += is_preferred_filter(config, filter) ? 1 : 0;
+    preferred_count += is_preferred_filter(config.cluster.filters, filter) ? 1 : 0;
   }
   if (total_size <= total_limit) return;
   const uint64_t size = std::min(config.filter.resident_memory, total_limit / 2 / filter_count);

@@ -11,7 +11,7 @@ namespace {
 toml::table parse_without_members(const Config& config) {
   toml::table document = toml::parse(config.text);
   toml::table& cluster = *document.emplace<toml::table>("cluster").first->second.as_table();
-  for (const char* key : {"filters", "storage_nodes", "aggregators", "retired"}) cluster.erase(key);
+  for (const char* key : {"filters", "storage_nodes", "retired"}) cluster.erase(key);
   document.erase("host");
   toml::table worker_settings;
   for (const char* key : kWorkerKeys) {
@@ -69,12 +69,6 @@ Membership get_membership(const Config& config) {
 }
 
 void check_membership_change(const Config& current, const Config& next) {
-  if (current.cluster.aggregators != next.cluster.aggregators) {
-    throw InputError(
-        fmt::format("a running cluster cannot change from {0} to {1} aggregators; set "
-                    "cluster.aggregators={0} until its next start",
-                    current.cluster.aggregators, next.cluster.aggregators));
-  }
   for (const auto& [node, settings] : next.nodes) {
     if (current.nodes.contains(node) || node.role == Role::kFilter || node.role == Role::kStorage)
       continue;
@@ -90,7 +84,7 @@ void check_membership_change(const Config& current, const Config& next) {
                       "filter or storage node in cluster.retired",
                       format_node_id(node)));
     }
-    if (node.role == Role::kFilter || node.role == Role::kAggregator) continue;
+    if (node.role == Role::kFilter) continue;
     if (is_moved_control_node(current, next, node)) continue;
     if (settings.endpoint.host != entry->second.endpoint.host) {
       throw InputError(
@@ -124,23 +118,11 @@ void check_control_hosts(const Config& current, const Config& next, NodeId runni
   }
 }
 
-std::vector<NodeId> list_moved_aggregators(const Config& current, const Config& next) {
-  std::vector<NodeId> nodes;
-  for (NodeId node{Role::kAggregator}; node.index < current.cluster.aggregators; ++node.index) {
-    const Endpoint& before = current.nodes.at(node).endpoint;
-    const Endpoint& after = next.nodes.at(node).endpoint;
-    if (before.host != after.host || before.port != after.port) nodes.push_back(node);
-  }
-  return nodes;
-}
-
 void adopt_members(Config& config, const Config& next) {
   check_membership_change(config, next);
   config.cluster.filters = next.cluster.filters;
   config.cluster.storage_nodes = next.cluster.storage_nodes;
   config.nodes.insert(next.nodes.begin(), next.nodes.end());
-  for (const NodeId node : list_moved_aggregators(config, next))
-    config.nodes.at(node) = next.nodes.at(node);
   for (auto& [node, settings] : config.nodes) {
     if (is_moved_control_node(config, next, node)) settings = next.nodes.at(node);
   }

@@ -12,16 +12,13 @@ std::vector<NodeId> list_nodes(const Config& config);
 Membership get_membership(const Config& config);
 
 /// Throws InputError unless running nodes can go from the members of `current` to those of `next`:
-/// only filters and storage nodes are added, and no listening node but an aggregator changes its
+/// only filters and storage nodes are added, and no listening node changes its
 /// address or failure domain. Managers, etcd members and the trigger may change their host.
 void check_membership_change(const Config& current, const Config& next);
 
 /// Throws InputError if `running_node` needs a restart because a manager, an etcd member or the
 /// trigger changes its host: it is a manager, whose clients keep their addresses, or has that role.
 void check_control_hosts(const Config& current, const Config& next, NodeId running_node);
-
-/// The address of an aggregator that no [[host]] table lists depends on the other members.
-std::vector<NodeId> list_moved_aggregators(const Config& current, const Config& next);
 
 /// Calls check_membership_change, then gives `config` the members and [selection] of `next`.
 void adopt_members(Config& config, const Config& next);

@@ -20,7 +20,9 @@ void create_nodes(Config& config) {
     for (uint16_t index = 0; index < count; ++index) {
       NodeConfig& settings = config.nodes[{role, index}];
       settings.rack = fills_racks ? index * rack_count / count : index % rack_count;
+      if (role == Role::kFilter) settings.slots = config.selection.slots;
       if (role != Role::kReadout) continue;
+      settings.first_source = index - index % config.cluster.sources_per_process;
       settings.max_payload_size = get_max_payload_size(config, index);
       settings.large_fragments = find_large_fragments(config, index);
     }
@@ -62,20 +64,49 @@ void assign_failure_domains(const TableReader& root, const DomainNames& names, C
                         *active_domains.begin()));
 }
 
+/// Divides `nodes` into processes of up to `count` consecutive sources. The other sources of their
+/// former processes stay together as far as they are consecutive.
+void group_sources(const std::vector<NodeId>& nodes, uint16_t count, Config& config) {
+  const std::set<NodeId> selected(nodes.begin(), nodes.end());
+  SourceId first_source = 0;
+  for (NodeId node{Role::kReadout}; node.index < config.cluster.readouts; ++node.index) {
+    SourceId& current = config.nodes.at(node).first_source;
+    const bool is_selected = selected.contains(node);
+    if (is_selected != selected.contains({Role::kReadout, first_source}) ||
+        (is_selected ? node.index - first_source == count : current == node.index)) {
+      first_source = node.index;
+    }
+    current = first_source;
+  }
+}
+
 /// Returns the nodes that the table's `target` selected before the table changed their racks.
 std::vector<NodeId> read_node_table(TableReader& table, Config& config, DomainNames& domains) {
   NodeSelector target;
   std::optional<uint16_t> rack;
   std::optional<uint64_t> buffer_size;
+  std::optional<uint32_t> slots;
+  std::optional<uint16_t> sources_per_process;
   table.require_keys({"target"});
   table.read_value("target", target,
                    [&](auto text) { return parse_static_selector(text, config.cluster); });
   table.read_integer("rack", rack, 0, config.cluster.racks - 1);
   table.read_size("buffer_size", buffer_size, 1);
+  table.read_integer("slots", slots, 1, kMaxSlots);
+  if (slots && !config.selection.exclusive && *slots % config.selection.worker_threads != 0) {
+    table.fail("slots", fmt::format("must be a multiple of selection.worker_threads = {}",
+                                    config.selection.worker_threads));
+  }
+  table.read_integer("sources_per_process", sources_per_process, 1, kMaxSourcesPerProcess);
   std::vector<NodeId> nodes = select_nodes(config, target);
+  if (sources_per_process) group_sources(nodes, *sources_per_process, config);
   for (const NodeId node : nodes) {
+    if (sources_per_process && node.role != Role::kReadout)
+      table.fail("sources_per_process", "applies only to readouts");
     NodeConfig& settings = config.nodes.at(node);
     settings.rack = rack.value_or(settings.rack);
+    if (slots && node.role != Role::kFilter) table.fail("slots", "applies only to filters");
+    settings.slots = slots.value_or(settings.slots);
     if (!buffer_size) continue;
     if (node.role != Role::kReadout) table.fail("buffer_size", "applies only to readouts");
     check_buffer_size(table, *buffer_size, settings);
@@ -108,8 +139,10 @@ class HostAssigner {
     std::optional<uint32_t> next_address = parse_ipv4_address(host.address);
     if (host.address_per_node && !next_address) table.fail("address", "expected an IPv4 address");
     int next_port = host.base_port;
+    std::set<NodeId> nodes;
     for (const NodeSelector& selector : host.nodes) {
       for (const NodeId node : select_nodes(config_, selector)) {
+        nodes.insert(node);
         NodeConfig& settings = config_.nodes.at(node);
         if (!settings.data_directory.empty()) {
           table.fail("nodes", fmt::format("{} already has a host", format_node_id(node)));
@@ -117,7 +150,6 @@ class HostAssigner {
         settings.data_directory = host.data_directory / format_directory_name(node);
         settings.endpoint.host =
             host.address_per_node ? format_ipv4_address((*next_address)++) : host.address;
-        host_indices_[node] = host_count_;
         check_credentials(table, settings.endpoint.host, config_.security);
         const std::array ports = {
             &settings.endpoint.port,
@@ -128,24 +160,13 @@ class HostAssigner {
         }
       }
     }
-    ++host_count_;
-  }
-
-  /// Puts each aggregator that has no host on that of its first filter, at the lowest free port.
-  void add_unlisted_aggregators() {
-    for (NodeId id{Role::kAggregator}; id.index < config_.cluster.aggregators; ++id.index) {
-      NodeConfig& settings = config_.nodes.at(id);
-      if (!settings.data_directory.empty()) continue;
-      const NodeId filter{
-          Role::kFilter,
-          static_cast<uint16_t>(id.index * get_aggregator_range_size(config_.cluster))};
-      settings = config_.nodes.at(filter);
-      settings.data_directory.replace_filename(format_directory_name(id));
-      Endpoint& endpoint = settings.endpoint;
-      HostConfig& host = config_.hosts.at(host_indices_.at(filter));
-      host.nodes.push_back({NodeSelector::Kind::kIndices, id.role, {id.index}});
-      endpoint.port = host.base_port;
-      while (!used_ports_.emplace(endpoint.port, endpoint.host).second) ++endpoint.port;
+    for (const NodeId node : nodes) {
+      const NodeId process = get_process_node(config_, node);
+      if (nodes.contains(process)) continue;
+      table.fail("nodes",
+                 fmt::format("{} runs in the process of {}, so one [[host]] must list both; "
+                             "see sources_per_process",
+                             format_node_id(node), format_node_id(process)));
     }
   }
 
@@ -164,8 +185,6 @@ class HostAssigner {
 
   Config& config_;
   std::set<std::pair<int, std::string>> used_ports_;
-  std::map<NodeId, size_t> host_indices_;
-  size_t host_count_ = 0;
 };
 
 HostConfig create_default_host(const ClusterConfig& cluster) {
@@ -188,7 +207,7 @@ HostConfig read_host(TableReader& table, const ClusterConfig& cluster) {
 
 int get_port_count(Role role) {
   if (role == Role::kFilter) return 0;
-  if (role == Role::kReadout || role == Role::kAggregator) return 1;
+  if (role == Role::kReadout) return 1;
   return role == Role::kEtcd ? 3 : 2;
 }
 
@@ -200,6 +219,8 @@ NodeTargets read_nodes(TableReader& root, Config& config) {
   root.read_tables("node", [&](TableReader& table) {
     targets.push_back(read_node_table(table, config, node_domains));
   });
+  for (auto& [node, settings] : config.nodes)
+    settings.rack = config.nodes.at(get_process_node(config, node)).rack;
   HostAssigner assigner(config);
   root.read_tables("host", [&](TableReader& table) {
     assigner.add_host(table, config.hosts.emplace_back(read_host(table, config.cluster)));
@@ -209,16 +230,15 @@ NodeTargets read_nodes(TableReader& root, Config& config) {
     HostConfig host = create_default_host(config.cluster);
     // Storage nodes are last, so that adding one changes no other node's port.
     for (const Role role : {Role::kTrigger, Role::kReadout, Role::kManager, Role::kEtcd,
-                            Role::kFilter, Role::kAggregator, Role::kStorage}) {
+                            Role::kFilter, Role::kStorage}) {
       host.nodes.push_back({.role = role});
     }
     root.inspect_table("cluster", [&](TableReader& table) { assigner.add_host(table, host); });
   }
   for (const auto& [node, settings] : config.nodes) {
-    if (!settings.data_directory.empty() || node.role == Role::kAggregator) continue;
+    if (!settings.data_directory.empty()) continue;
     root.fail("host", fmt::format("no [[host]] lists {}", format_node_id(node)));
   }
-  assigner.add_unlisted_aggregators();
   node_domains.merge(host_domains);
   assign_failure_domains(root, node_domains, config);
   return targets;

@@ -14,15 +14,15 @@ inline constexpr uint16_t kPreferredFilterCount = 32;
 inline uint32_t get_spread_position(uint16_t filter) { return filter * 2'654'435'769U; }
 
 /// True for about kPreferredFilterCount filters.
-inline bool is_preferred_filter(const Config& config, uint16_t filter) {
-  return uint64_t{get_spread_position(filter)} * config.cluster.filters >> 32 <
-         kPreferredFilterCount;
+inline bool is_preferred_filter(uint64_t filter_count, uint16_t filter) {
+  return get_spread_position(filter) * filter_count >> 32 < kPreferredFilterCount;
 }
 
 /// The part of the filter's event memory that is allocated at start.
 inline uint64_t get_resident_memory(const Config& config, uint16_t filter) {
-  return is_preferred_filter(config, filter) ? config.filter.preferred_resident_memory
-                                             : config.filter.resident_memory;
+  return is_preferred_filter(config.cluster.filters, filter)
+             ? config.filter.preferred_resident_memory
+             : config.filter.resident_memory;
 }
 
 }  // namespace talvik

@@ -7,6 +7,7 @@ void read_experiment(TableReader& root, Config& config) {
   root.read_table("security", bind_config(read_security, config));
   root.read_table("trigger", bind_config(read_trigger, config));
   root.read_table("fragments", bind_config(read_fragments, config));
+  root.read_table("playback", bind_config(read_playback, config));
   root.read_table("selection", bind_config(read_selection, config));
 }
 

@@ -23,6 +23,7 @@ void read_security(TableReader& table, Config& config);
 void read_trigger(TableReader& table, Config& config);
 void read_trigger_type(TableReader& table, Config& config);
 void read_fragments(TableReader& table, Config& config);
+void read_playback(TableReader& table, Config& config);
 void read_selection(TableReader& table, Config& config);
 /// Reads [selection] without the keys of the workers.
 void read_selection_menu(TableReader& table, Config& config);

@@ -30,8 +30,6 @@ constexpr auto kRules = std::to_array<SharingRule>({
     {"cluster.readouts", kAllRoles},
     {"cluster.managers", kAllRoles},
     {"cluster.etcd_members", kManagers},
-    {"cluster.aggregators",
-     kManagers | get_role_bit(Role::kFilter) | get_role_bit(Role::kAggregator)},
     {"trigger.duration", 0},
     {"trigger.runs", 0},
     {"trigger.tick", 0},
@@ -71,17 +69,26 @@ std::vector<SharedSetting> list_shared_settings(const Config& config, Role first
     }
   }
   // A filter sizes its memory for the largest event, and completes the events that a source does
-  // not answer. It does not depend on the rest of [fragments].
+  // not answer. It does not depend on the rest of [fragments]. It dials each readout process once.
   if ((kDataPath & pair) == pair && (kDetector & pair) != pair) {
     uint32_t& checksum = checksums["fragments.max_size"];
     for (const auto& [node, settings] : config.nodes) {
       if (node.role != Role::kReadout) continue;
       checksum = compute_crc32c(view_object(settings.max_payload_size), checksum);
+      if (settings.first_source != node.index) {
+        uint32_t& layout_checksum = checksums["cluster.sources_per_process"];
+        layout_checksum = compute_crc32c(view_object(node.index), layout_checksum);
+      }
       for (const TriggerType type : get_answered_types(config.fragments, node.index).types) {
         uint32_t& types_checksum = checksums["fragments.trigger_types"];
         types_checksum = compute_crc32c(view_object(std::array{node.index, type}), types_checksum);
       }
     }
+  }
+  // Readouts choose the recorded block by a trigger's time, and filters by its luminosity block.
+  if (config.playback && (kDataPath & pair) == pair) {
+    checksums["playback"] = compute_crc32c(encode<Playback>(*config.playback));
+    values["trigger.luminosity_block"] = config.resolved_keys.at("trigger.luminosity_block");
   }
   for (const auto& [key, checksum] : checksums) values[key] = format_checksum(checksum);
   std::vector<SharedSetting> settings;
@@ -93,9 +100,10 @@ std::vector<SharedSetting> list_shared_settings(const Config& config, Role first
 std::vector<SettingDifference> compare_settings(const std::vector<SharedSetting>& first,
                                                 const std::vector<SharedSetting>& second) {
   std::map<std::string, SettingDifference> pairs;
-  for (const auto& [key, value] : first) pairs[key] = {key, value, "unset"};
+  for (const auto& [key, value] : first) pairs[key] = {key, value, SettingDifference::kUnset};
   for (const auto& [key, value] : second) {
-    pairs.try_emplace(key, SettingDifference{key, "unset"}).first->second.second_value = value;
+    pairs.try_emplace(key, SettingDifference{key, SettingDifference::kUnset})
+        .first->second.second_value = value;
   }
   std::vector<SettingDifference> differences;
   for (const auto& [key, pair] : pairs) {

@@ -18,9 +18,12 @@ struct SharedSetting {
 std::vector<SharedSetting> list_shared_settings(const Config& config, Role first, Role second);
 
 struct SettingDifference {
+  static constexpr const char* kUnset = "unset";
   std::string key;
-  std::string first_value;  ///< "unset" if the list lacks `key`.
+  std::string first_value;  ///< kUnset if the list lacks `key`.
   std::string second_value;
+
+  bool is_one_sided() const { return first_value == kUnset || second_value == kUnset; }
 };
 
 std::vector<SettingDifference> compare_settings(const std::vector<SharedSetting>& first,

@@ -11,18 +11,14 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/program.h"
+#include "base/shared_memory.h"
+
 namespace talvik {
 namespace {
 
 constexpr int kExecFailureStatus = 127;
 constexpr std::streamoff kLogTailBytes = 16384;
-
-/// Returns the null-terminated array that execve takes. It points into `strings`.
-std::vector<char*> get_pointers(std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
-  return pointers;
-}
 
 std::vector<std::string> merge_environment(const std::vector<std::string>& overrides) {
   std::vector<std::string> entries = overrides;
@@ -38,7 +34,8 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& overr
 /// Async-signal-safe. The receiver of the signal is a property of an open file description, so each
 /// child opens the pipe anew, and keeps it open across exec.
 bool request_kill_on_close(const char* pipe_path) {
-  const int descriptor = open(pipe_path, O_RDONLY);
+  const int descriptor =
+      fcntl(open(pipe_path, O_RDONLY | O_CLOEXEC), F_DUPFD, kInheritedDescriptor + 1);
   return descriptor >= 0 && fcntl(descriptor, F_SETOWN, -getpid()) == 0 &&
          fcntl(descriptor, F_SETSIG, SIGKILL) == 0 && fcntl(descriptor, F_SETFL, O_ASYNC) == 0;
 }
@@ -54,18 +51,23 @@ bool prepare_child(const SpawnOptions& options, int log_descriptor, const char* 
   sigemptyset(&signals);
   sigaddset(&signals, SIGHUP);  // A request to reload waits until the child can handle it.
   sigprocmask(SIG_SETMASK, &signals, nullptr);
-  return options.owner_pipe < 0 || request_kill_on_close(owner_pipe_path);
+  if (options.owner_pipe >= 0 && !request_kill_on_close(owner_pipe_path)) return false;
+  return options.inherited_descriptor < 0 ||
+         (dup2(options.inherited_descriptor, kInheritedDescriptor) >= 0 &&
+          fcntl(kInheritedDescriptor, F_SETFD, 0) == 0);
 }
 
 }  // namespace
 
 pid_t spawn_talvik(const SpawnOptions& options) {
-  static const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+  const std::string& executable = get_installed_program();
   std::vector<std::string> arguments = options.arguments;
   arguments.insert(arguments.begin(), executable);
-  std::vector<std::string> environment = merge_environment(options.environment);
-  const std::vector<char*> argument_pointers = get_pointers(arguments);
-  const std::vector<char*> environment_pointers = get_pointers(environment);
+  std::vector<std::string> environment = options.environment;
+  if (options.inherited_descriptor >= 0) environment.emplace_back("LISTEN_FDS=1");
+  environment = merge_environment(environment);
+  const std::vector<char*> argument_pointers = create_pointer_array(arguments);
+  const std::vector<char*> environment_pointers = create_pointer_array(environment);
   const FileDescriptor log(
       open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   check_system_call(static_cast<bool>(log), "open " + options.log_path.string());

@@ -26,9 +26,11 @@ struct SpawnOptions {
   /// The read end of a pipe, or -1. When its last write end closes, the child's process group
   /// receives SIGKILL.
   int owner_pipe = -1;
+  /// A descriptor that the child gets as in sd_listen_fds(3), or -1.
+  int inherited_descriptor = -1;
 };
 
-/// Starts this executable in a new process group.
+/// Starts the installed program in a new process group.
 pid_t spawn_talvik(const SpawnOptions& options);
 
 /// Returns the read end and the write end, both closed on exec.

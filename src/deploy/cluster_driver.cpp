@@ -61,7 +61,7 @@ ClusterDriver::ClusterDriver(const Deployment& deployment, SignalReceiver& signa
 
 void ClusterDriver::start_nodes(const std::set<NodeId>& absent_nodes) {
   launch_time_ = get_monotonic_time();
-  for (const NodeId node : deployment_.nodes) {
+  for (const NodeId node : list_process_nodes(deployment_.config, deployment_.nodes)) {
     if (!absent_nodes.contains(node)) cluster_.request_start(node);
   }
   cluster_.supervise(launch_time_);
@@ -69,7 +69,9 @@ void ClusterDriver::start_nodes(const std::set<NodeId>& absent_nodes) {
 
 void ClusterDriver::wait_for_cluster() {
   start_monitor();
-  const size_t started_count = cluster_.get_processes().get_process_ids().size();
+  size_t started_count = 0;
+  for (const auto& [node, process_id] : cluster_.get_processes().get_process_ids())
+    started_count += list_hosted_nodes(deployment_.config, node).size();
   RunNumber interrupted_run = 0;
   bool is_ready = false;
   bool is_menu_checked = false;
@@ -239,6 +241,7 @@ bool ClusterDriver::is_settled(const ClusterStatus& status) {
 
 bool ClusterDriver::has_all_reports(const ClusterStatus& status) {
   const auto is_report_expected = [&](NodeId node) {
+    if (deployment_.config.nodes.contains(node)) node = get_process_node(deployment_.config, node);
     return cluster_.get_processes().is_running(node) && !cluster_.is_create_retry(node);
   };
   return !cluster_.has_pending_starts() &&

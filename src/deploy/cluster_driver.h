@@ -24,6 +24,8 @@ class ClusterDriver {
   /// Until one of the two waits below returns, `advance` throws if a node refuses to start or a
   /// stop is requested, unless the cluster is already taking data.
   void start_nodes(const std::set<NodeId>& absent_nodes = {});
+  /// Replaces start_nodes and the waits, for the nodes of Deployment::adopted_processes.
+  void adopt_nodes() { is_starting_ = false; }
   /// Returns once every started node reports, any interrupted run is closed, and the cluster is
   /// ready; or once it needs an operator or makes no more progress. It then prints the reasons.
   /// It applies an edit of [selection] or of its files, so only a whole cluster may call it.

@@ -159,14 +159,8 @@ void change_members(Deployment& deployment, const Config& next, const std::files
                 [&](NodeId node) { return std::ranges::count(deployment.nodes, node) > 0; });
   check_resources(config, added_nodes, acquire_host_limits());
   check_node_requirements(config, added_nodes);
-  std::set<uint16_t> released_ports;
-  for (const NodeId node : list_moved_aggregators(deployment.config, config)) {
-    if (std::ranges::count(deployment.nodes, node) > 0)
-      released_ports.insert(deployment.config.nodes.at(node).endpoint.port);
-  }
   for (const NodeId node : added_nodes) {
-    if (!deployment.config.nodes.contains(node))
-      check_node_ports(node, config.nodes.at(node), released_ports);
+    if (!deployment.config.nodes.contains(node)) check_node_ports(node, config.nodes.at(node));
   }
   if (deployment.placement) format_added_nodes(config, &deployment.config);
   if (deployment.placement || !is_cluster_file(file, deployment.data_directory)) {

@@ -4,6 +4,7 @@
 #include "config/load.h"
 #include "deploy/console.h"
 #include "deploy/ports.h"
+#include "deploy/process_handover.h"
 
 namespace talvik {
 
@@ -20,6 +21,9 @@ struct Deployment {
   bool is_service = false;  ///< It belongs to `talvik up`, which never gives up on a run.
   /// Of the [[host]] tables that it serves. A machine may lack one of them for a while.
   std::set<std::string> addresses;
+  /// From the supervisor's previous program. The locks stand for `lock` and `ports`.
+  std::vector<FileDescriptor> adopted_locks;
+  std::optional<ProcessHandover> adopted_processes;
 
   bool is_whole_cluster() const {
     return nodes.size() + config.retired_nodes.size() == config.nodes.size();

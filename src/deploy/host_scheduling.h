@@ -13,7 +13,6 @@ struct ProcessScheduling {
   int nice_increment = 0;
   bool uses_batch_policy = false;  ///< SCHED_BATCH
   std::optional<int> core;
-  std::vector<int> excluded_cores;  ///< Empty if `core` is set.
   bool operator==(const ProcessScheduling&) const = default;
 };
 
@@ -22,8 +21,8 @@ struct ProcessScheduling {
 /// - Where both run, batch scheduling keeps a request from making its receiver preempt its sender.
 /// - Where filters outnumber both the cores and the readouts, a readout has the work of many
 ///   filters, and gets a weight to match.
-/// - A few readouts wait behind the hundreds of filters that they wake, whatever their weight. Such
-///   filters are kept off one core per readout, and off two more for the manager.
+/// - Hundreds of filters that wake each other gather on a few cores while others are idle. They are
+///   pinned in equal groups (journal/full-cores.md).
 /// - A host that they fill pins them: each filter needs and can have one core, and most cores have
 ///   a filter. That halves the
 ///   latency tail, but a pinned node cannot leave a core that other work takes. A core with
@@ -31,20 +30,22 @@ struct ProcessScheduling {
 class HostScheduling {
  public:
   /// `nodes` are those of this host, and `cores` the numbers of the cores that they may use.
-  HostScheduling(const Config& config, const std::vector<NodeId>& nodes, std::vector<int> cores);
+  HostScheduling(const Config& config, const std::vector<NodeId>& nodes,
+                 const std::vector<int>& cores);
 
   ProcessScheduling get_scheduling(NodeId node) const;
 
  private:
-  std::vector<int> cores_;
   SchedulingConfig readouts_;
   SchedulingConfig filters_;
   std::map<SourceId, int> readout_cores_;  // For pinned readouts.
-  std::vector<int> reserved_cores_;
+  // For pinned filters. Consecutive ones are in the same slot pool, so they share a core.
+  std::vector<int> filter_cores_;
   int readout_nice_;
   int filter_nice_;
   bool has_both_roles_;
   bool pins_by_default_;
+  bool groups_filters_;
 };
 
 /// Returns the numbers of the cores on which this process may run.

@@ -6,7 +6,7 @@
 #include <sysexits.h>
 
 #include <algorithm>
-#include <thread>
+#include <csignal>
 
 #include "deploy/data_directory.h"
 
@@ -18,10 +18,11 @@ constexpr Duration kSpawnRetryDelay = 2s;
 constexpr Duration kMinCreateRetryDelay = 2s;
 /// Distinguishes a failed `create` from the other causes of a node's exit status 2.
 constexpr int kCreateErrorStatus = EX_TEMPFAIL;
+/// Distinguishes a readout's planned restart from a plug-in that calls exit(0).
+constexpr int kStopStatus = 128 + SIGTERM;
 /// The roles that others depend on start first.
 constexpr std::array kStartOrder = {Role::kEtcd,    Role::kManager, Role::kStorage,
-                                    Role::kTrigger, Role::kReadout, Role::kAggregator,
-                                    Role::kFilter};
+                                    Role::kTrigger, Role::kReadout, Role::kFilter};
 
 /// Returns the last line of a node's log. If etcd or a plug-in printed something just before it,
 /// that is usually the cause, and its last line is added.
@@ -37,22 +38,32 @@ std::string describe_log_end(const std::filesystem::path& log_path) {
              : fmt::format("{}; before it: {}", lines.back(), *output);
 }
 
+/// A readout that is still starting has no handler for SIGTERM.
+bool is_planned_restart(const NodeExit& exit) {
+  const int status = exit.wait_status;
+  return exit.node.role == Role::kReadout &&
+         (WIFEXITED(status) ? WEXITSTATUS(status) == kStopStatus : WTERMSIG(status) == SIGTERM);
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const Deployment& deployment, Console& console,
                            EnvironmentSource get_environment)
     : deployment_(deployment),
       console_(console),
-      scheduling_(deployment.config, deployment.nodes, list_allowed_cores()),
+      scheduling_(deployment.config, list_process_nodes(deployment.config, deployment.nodes),
+                  list_allowed_cores()),
       get_environment_(std::move(get_environment)),
-      processes_(deployment.nodes,
+      processes_(list_process_nodes(deployment.config, deployment.nodes),
                  {deployment.data_directory, deployment.is_whole_cluster(),
                   deployment.is_service ? std::nullopt
-                                        : std::optional(get_stall_timeout(deployment.config))}) {
+                                        : std::optional(get_stall_timeout(deployment.config))},
+                 deployment.adopted_processes) {
   std::filesystem::create_directories(get_log_directory(deployment.data_directory));
 }
 
 void LocalCluster::request_start(NodeId node, std::function<void()> before_start) {
+  node = get_process_node(deployment_.config, node);
   processes_.add_node(node);
   if (processes_.is_running(node)) return;
   pending_starts_[node] = {Time(), std::move(before_start)};
@@ -62,16 +73,6 @@ void LocalCluster::kill_node(NodeId node) {
   pending_starts_.erase(node);
   create_retry_nodes_.erase(node);
   processes_.kill_node(node);
-}
-
-void LocalCluster::kill_nodes_and_wait(const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) kill_node(node);
-  const Time deadline = get_monotonic_time() + kStopTimeout;
-  const auto has_processes = [this](NodeId node) { return processes_.has_processes(node); };
-  while (std::ranges::any_of(nodes, has_processes) && get_monotonic_time() < deadline) {
-    std::this_thread::sleep_for(1ms);
-    supervise(get_monotonic_time());
-  }
 }
 
 Time LocalCluster::supervise(Time now) {
@@ -120,8 +121,10 @@ bool LocalCluster::start_node(NodeId node) {
   std::vector<std::string>& arguments = options.arguments;
   if (node.role == Role::kReadout || node.role == Role::kTrigger)
     arguments.push_back(fmt::format("--create-error-status={}", kCreateErrorStatus));
-  if (node.role == Role::kReadout)
-    arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory)});
+  if (node.role == Role::kReadout) {
+    arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory),
+                                       fmt::format("--stop-status={}", kStopStatus)});
+  }
   if (node.role == Role::kReadout && deployment_.applies_fragment_faults)
     arguments.emplace_back("--fragment-faults");
   arguments.insert(arguments.end(), {"--id", std::to_string(node.index)});
@@ -141,6 +144,11 @@ void LocalCluster::handle_crash(const NodeExit& exit, Time now) {
   std::deque<Time>& times = restart_times_[exit.node];
   while (!times.empty() && times.front() + restart.window <= now) times.pop_front();
   const bool is_enabled = restart.policy == RestartPolicy::kOnFailure;
+  // The trigger is held until this readout returns.
+  if (is_enabled && is_planned_restart(exit)) {
+    pending_starts_[exit.node] = {now};
+    return console_.print_message(fmt::format("{} restarts on request", format_node_id(exit.node)));
+  }
   Crash crash{.node = exit.node,
               .is_signal = WIFSIGNALED(exit.wait_status),
               .is_create_error = WIFEXITED(exit.wait_status) &&

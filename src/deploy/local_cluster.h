@@ -9,7 +9,8 @@
 
 namespace talvik {
 
-/// The nodes of a cluster that run on this host, restarted according to [restart].
+/// The nodes of a cluster that run on this host, restarted according to [restart]. Only
+/// request_start takes a node that does not name its process; see get_process_node.
 class LocalCluster {
  public:
   struct Crash {
@@ -31,8 +32,6 @@ class LocalCluster {
   void request_start(NodeId node, std::function<void()> before_start = {});
   /// `node` stays down until the next request_start.
   void kill_node(NodeId node);
-  /// The same, and waits up to 2 s until the processes have released their ports.
-  void kill_nodes_and_wait(const std::vector<NodeId>& nodes);
   bool is_start_pending(NodeId node) const { return pending_starts_.contains(node); }
   /// Reaps, starts and restarts nodes. Returns the latest time for its next call, given that the
   /// caller also calls it on SIGCHLD.
@@ -41,6 +40,7 @@ class LocalCluster {
 
   /// Ignores the retries of a failed `create`, which may never end.
   bool has_pending_starts() const;
+  bool has_any_pending_start() const { return !pending_starts_.empty(); }
   /// True if the pending or running process of `node` follows a failed `create`.
   bool is_create_retry(NodeId node) const { return create_retry_nodes_.contains(node); }
   Time get_last_start_time() const { return last_start_time_; }

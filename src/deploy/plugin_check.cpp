@@ -12,6 +12,7 @@
 #include <map>
 
 #include "deploy/child_process.h"
+#include "plugin/playback_source.h"
 #include "plugin/plugin_source.h"
 #include "plugin/trigger/loader.h"
 
@@ -72,6 +73,7 @@ bool check_library(const Config& config, const std::vector<NodeId>& nodes, int t
 void check_node_plugins(const Config& config, const std::vector<NodeId>& nodes) {
   NodesByLibrary libraries;
   for (const NodeId node : nodes) {
+    if (config.playback && node.role == Role::kReadout) create_playback_source(config, node.index);
     const std::filesystem::path path = get_library_path(config, node);
     if (path.empty()) continue;
     libraries[path].push_back(node);

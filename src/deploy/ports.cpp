@@ -65,11 +65,9 @@ bool PortReservation::try_reserve(size_t first_port, size_t port_count) {
   return true;
 }
 
-void check_node_ports(NodeId node, const NodeConfig& node_config,
-                      const std::set<uint16_t>& skipped_ports) {
+void check_node_ports(NodeId node, const NodeConfig& node_config) {
   const std::string& host = node_config.endpoint.host;
   for (const uint16_t port : list_ports(node_config)) {
-    if (skipped_ports.contains(port)) continue;
     if (const auto error = find_bind_error({host, port})) {
       throw InputError(
           fmt::format("{} cannot listen on {}:{}: {}", format_node_id(node), host, port, *error));

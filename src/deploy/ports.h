@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include <optional>
 
 #include "base/system.h"
@@ -17,6 +15,7 @@ class PortReservation {
   PortReservation(size_t port_count, std::optional<uint16_t> preferred_port);
 
   uint16_t get_first_port() const { return first_port_; }
+  const std::vector<FileDescriptor>& get_locks() const { return locks_; }
 
  private:
   bool try_reserve(size_t first_port, size_t port_count);
@@ -26,7 +25,6 @@ class PortReservation {
 };
 
 /// Throws InputError, naming the cause, if `node` could not listen on one of its ports.
-void check_node_ports(NodeId node, const NodeConfig& node_config,
-                      const std::set<uint16_t>& skipped_ports = {});
+void check_node_ports(NodeId node, const NodeConfig& node_config);
 
 }  // namespace talvik

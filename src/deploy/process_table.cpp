@@ -8,6 +8,8 @@
 #include <csignal>
 #include <thread>
 
+#include "base/shared_memory.h"
+
 namespace talvik {
 namespace {
 
@@ -16,9 +18,8 @@ constexpr Duration kKillTimeout = 60s;
 
 /// Managers end first, so that they record no failure of the others, and dialers end before
 /// listeners, so that they do not redial.
-constexpr std::array kStopOrder = {Role::kManager, Role::kFilter,  Role::kAggregator,
-                                   Role::kReadout, Role::kTrigger, Role::kStorage,
-                                   Role::kEtcd};
+constexpr std::array kStopOrder = {Role::kManager, Role::kFilter,  Role::kReadout,
+                                   Role::kTrigger, Role::kStorage, Role::kEtcd};
 
 double get_seconds(const timeval& time) {
   return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
@@ -33,11 +34,29 @@ pid_t find_ended_child() {
 
 }  // namespace
 
-ProcessTable::ProcessTable(const std::vector<NodeId>& nodes, const WatchdogOptions& watchdog)
-    : watchdog_(watchdog) {
+ProcessTable::ProcessTable(const std::vector<NodeId>& nodes, const WatchdogOptions& watchdog,
+                           const std::optional<ProcessHandover>& adopted)
+    : watchdog_(watchdog, adopted) {
   // The children of an ended node become children of this process, which can then wait for them.
   check_system_call(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0, "prctl(PR_SET_CHILD_SUBREAPER)");
   for (const NodeId node : nodes) add_node(node);
+  if (!adopted) return;
+  for (const auto& [node, process_id, buffer_descriptor] : adopted->entries) {
+    Entry& entry = entries_[node];
+    entry.process_id = process_id;
+    entry.running = process_id != 0;
+    entry.buffer_file = FileDescriptor(buffer_descriptor);
+    if (entry.running) group_owners_[process_id] = node;
+  }
+}
+
+std::optional<ProcessHandover> ProcessTable::create_handover() const {
+  ProcessHandover handover = watchdog_.create_handover();
+  for (const auto& [node, entry] : entries_) {
+    if (entry.running != has_processes(node)) return std::nullopt;
+    handover.entries.push_back({node, entry.process_id, entry.buffer_file.get()});
+  }
+  return handover;
 }
 
 void ProcessTable::add_node(NodeId node) { entries_.try_emplace(node); }
@@ -47,6 +66,8 @@ ProcessTable::~ProcessTable() { stop_all({}); }
 void ProcessTable::start(NodeId node, SpawnOptions options) {
   options.owner_pipe = watchdog_.get_owner_pipe();
   Entry& entry = entries_.at(node);
+  if (node.role == Role::kReadout && !entry.buffer_file) entry.buffer_file = create_buffer_file();
+  options.inherited_descriptor = entry.buffer_file.get();
   entry.process_id = spawn_talvik(options);
   entry.running = true;
   group_owners_[entry.process_id] = node;
@@ -72,6 +93,7 @@ void ProcessTable::stop_all(Duration timeout) {
   wait_for_exits(timeout);
   for (const auto& [group, node] : group_owners_) kill_node(node);
   wait_for_exits(kKillTimeout);
+  for (const auto& [node, entry] : entries_) discard_buffer(node);
 }
 
 std::vector<NodeExit> ProcessTable::reap() {

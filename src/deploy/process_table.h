@@ -19,17 +19,21 @@ struct NodeExit {
 /// the main thread.
 class ProcessTable {
  public:
-  ProcessTable(const std::vector<NodeId>& nodes, const WatchdogOptions& watchdog);
+  ProcessTable(const std::vector<NodeId>& nodes, const WatchdogOptions& watchdog,
+               const std::optional<ProcessHandover>& adopted);
   ~ProcessTable();
 
   /// Does nothing if the table has `node`. Do not call it concurrently with get_process_ids.
   void add_node(NodeId node);
-  /// Requires `!has_processes(node)`.
+  /// Requires `!has_processes(node)`. A readout gets the buffer of its previous process.
   void start(NodeId node, SpawnOptions options);
+  /// Frees the buffer of a readout that has no processes, as the loss of its machine does.
+  void discard_buffer(NodeId node) { entries_.at(node).buffer_file = FileDescriptor(); }
   /// Sends SIGKILL to the group of `node`. `reap` does not report the exit.
   void kill_node(NodeId node);
   void signal_node(NodeId node, int signal_number);
-  /// Sends SIGTERM to every node, then SIGKILL after `timeout`, and reaps all processes.
+  /// Sends SIGTERM to every node, then SIGKILL after `timeout`, reaps all processes, and frees the
+  /// readouts' buffers.
   void stop_all(Duration timeout);
   /// Returns the nodes that have ended by themselves since the last call.
   std::vector<NodeExit> reap();
@@ -43,6 +47,8 @@ class ProcessTable {
   pid_t get_process_id(NodeId node) const { return entries_.at(node).process_id; }
   /// Returns the process id of each started node. Thread-safe.
   std::vector<std::pair<NodeId, pid_t>> get_process_ids() const;
+  /// Returns `std::nullopt` while the processes of an ended node have yet to be reaped.
+  std::optional<ProcessHandover> create_handover() const;
   /// The user and system time of the reaped processes, indexed by Role.
   const std::array<double, kRoleCount>& get_cpu_seconds() const { return cpu_seconds_; }
 
@@ -50,6 +56,7 @@ class ProcessTable {
   struct Entry {
     std::atomic<pid_t> process_id = 0;  // Also the id of the group.
     bool running = false;
+    FileDescriptor buffer_file;  // Of a readout.
   };
 
   void release_empty_groups();

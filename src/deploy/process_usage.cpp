@@ -4,12 +4,15 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
 #include <string>
 #include <vector>
+
+#include "base/memory_limits.h"
 
 namespace talvik {
 namespace {
@@ -26,15 +29,6 @@ uint64_t sum_memory_fields(const std::string& path, const std::vector<std::strin
   return total_bytes;
 }
 
-std::filesystem::path find_cgroup() {
-  constexpr std::string_view kPrefix = "0::/";
-  std::ifstream file("/proc/self/cgroup");
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(kPrefix)) return line.substr(kPrefix.size());
-  }
-  return {};
-}
-
 }  // namespace
 
 ProcessTree::ProcessTree() {
@@ -47,11 +41,19 @@ ProcessTree::ProcessTree() {
     std::istringstream fields(line.substr(line.rfind(')') + 1));  // Field 2 may contain spaces.
     const pid_t process_id = std::stoi(name);
     std::string field;
-    // Field 4 is ppid, and 14 to 17 are utime, stime, cutime and cstime.
+    // Field 4 is ppid, and 16 and 17 are cutime and cstime.
     for (int number = 3; number <= 17 && fields >> field; ++number) {
       if (number == 4) processes_[std::stoi(field)].children.push_back(process_id);
-      if (number >= 14) processes_[process_id].cpu_ticks += std::stoull(field);
+      if (number >= 16)
+        processes_[process_id].cpu_seconds +=
+            std::stod(field) / static_cast<double>(sysconf(_SC_CLK_TCK));
     }
+    // utime and stime are rounded down to 10 ms, which is more than a worker may use in a run.
+    clockid_t clock{};
+    timespec time{};
+    if (clock_getcpuclockid(process_id, &clock) == 0 && clock_gettime(clock, &time) == 0)
+      processes_[process_id].cpu_seconds +=
+          static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
   }
 }
 
@@ -63,32 +65,27 @@ std::vector<pid_t> ProcessTree::list_subtree(pid_t process_id) const {
   return subtree;
 }
 
-uint64_t ProcessTree::measure_resident_bytes(pid_t process_id) const {
+uint64_t ProcessTree::measure_descendant_bytes(pid_t process_id) const {
   uint64_t total_bytes = 0;
-  for (const pid_t member : list_subtree(process_id)) {
-    total_bytes +=
-        member == process_id
-            ? sum_memory_fields(fmt::format("/proc/{}/status", member), {"RssAnon:", "RssShmem:"})
-            : sum_memory_fields(fmt::format("/proc/{}/smaps_rollup", member), {"Pss_Anon:"});
-  }
+  for (const pid_t member : list_subtree(process_id))
+    total_bytes += member == process_id ? 0 : measure_resident_bytes(member);
   return total_bytes;
 }
 
 double ProcessTree::get_cpu_seconds(pid_t process_id) const {
-  uint64_t ticks = 0;
-  for (const pid_t member : list_subtree(process_id)) ticks += processes_.at(member).cpu_ticks;
-  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  double seconds = 0;
+  for (const pid_t member : list_subtree(process_id)) seconds += processes_.at(member).cpu_seconds;
+  return seconds;
+}
+
+uint64_t measure_resident_bytes(pid_t process_id) {
+  return sum_memory_fields(fmt::format("/proc/{}/status", process_id), {"RssAnon:", "RssShmem:"});
 }
 
 uint64_t measure_available_bytes() {
-  uint64_t available_bytes = sum_memory_fields("/proc/meminfo", {"MemAvailable:"});
-  for (std::filesystem::path cgroup = find_cgroup();; cgroup = cgroup.parent_path()) {
-    uint64_t limit_bytes = 0;
-    if (std::ifstream("/sys/fs/cgroup" / cgroup / "memory.max") >> limit_bytes) {
-      available_bytes = std::min(available_bytes, limit_bytes);
-    }
-    if (cgroup.empty()) return available_bytes;
-  }
+  const std::vector<MemoryLimit> limits = read_memory_limits();
+  return std::min(limits.front().available_bytes,
+                  std::ranges::min(limits, {}, &MemoryLimit::total_bytes).total_bytes);
 }
 
 }  // namespace talvik

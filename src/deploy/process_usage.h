@@ -14,17 +14,16 @@ class ProcessTree {
  public:
   ProcessTree();
 
-  /// Returns the resident anonymous and shared memory of a process, plus the anonymous memory of
-  /// its descendants, which map the same shared memory. A page that forked processes share counts
-  /// once. Program text is excluded, since all nodes share it.
-  uint64_t measure_resident_bytes(pid_t process_id) const;
+  /// Returns the resident memory that the descendants of a process have now. Those that started
+  /// after the constructor are left out.
+  uint64_t measure_descendant_bytes(pid_t process_id) const;
 
   /// Returns the user and system time of a process and its descendants.
   double get_cpu_seconds(pid_t process_id) const;
 
  private:
   struct Process {
-    uint64_t cpu_ticks = 0;  // Including those of the children that it has waited for.
+    double cpu_seconds = 0;  // Including those of the children that it has waited for.
     std::vector<pid_t> children;
   };
 
@@ -33,6 +32,10 @@ class ProcessTree {
 
   std::unordered_map<pid_t, Process> processes_;
 };
+
+/// Returns the resident anonymous and shared memory of one process, or 0 if it has ended. Program
+/// text is excluded, since all nodes share it.
+uint64_t measure_resident_bytes(pid_t process_id);
 
 /// Returns the memory that new processes can use: MemAvailable, or a lower cgroup limit.
 uint64_t measure_available_bytes();

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/system.h"
+#include "config/load.h"
 #include "config/preferred_filters.h"
 #include "deploy/plugin_check.h"
 #include "deploy/process_usage.h"
@@ -17,6 +18,7 @@
 #include "http/tls.h"
 #include "plugin/selection/menu_setup.h"
 #include "transport/socket_options.h"
+#include "wire/pool_messages.h"
 
 namespace talvik {
 namespace {
@@ -27,10 +29,10 @@ constexpr uint64_t kSpareFileCount = 64;
 /// Kernel and process memory for one end of an idle connection.
 constexpr uint64_t kSocketBytes = 8'000;
 /// The memory of a process without event data, indexed by Role.
-constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {
-    8'000'000, 5'000'000, 30'000'000, 8'000'000, 64'000'000, 128'000'000, 8'000'000};
+constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {8'000'000, 5'000'000,  30'000'000,
+                                                            8'000'000, 64'000'000, 128'000'000};
 /// The threads and child processes of a node, indexed by Role.
-constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32, 1};
+constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32};
 /// The stack, plug-in instance and kernel memory of one selection thread.
 constexpr uint64_t kSlotBytes = 100'000;
 
@@ -50,14 +52,13 @@ uint64_t count_free_process_ids() {
 }
 
 uint64_t count_sockets(const Config& config, NodeId node) {
-  uint64_t count = 0;
+  // A filter has a listener, and a connection to each other filter of its pool.
+  uint64_t count =
+      node.role == Role::kFilter ? std::min<uint64_t>(config.cluster.filters, kMaxPoolSize) : 0;
   for (size_t index = 0; index < kRoleCount; ++index) {
     const NodeId peer{static_cast<Role>(index), UINT16_MAX};
-    if (!should_dial(node, peer) && !should_dial(peer, node)) continue;
-    const bool is_within_group = (node.role == Role::kFilter && peer.role == Role::kAggregator) ||
-                                 (node.role == Role::kAggregator && peer.role == Role::kFilter);
-    count += get_node_count(config.cluster, peer.role) /
-             (is_within_group ? std::max<int>(config.cluster.aggregators, 1) : 1);
+    if (should_dial(node, peer) || should_dial(peer, node))
+      count += get_node_count(config.cluster, peer.role);
   }
   return count;
 }
@@ -70,7 +71,8 @@ void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64
   uint64_t process_bytes = 0;
   for (const NodeId node : nodes) {
     if (node.role == Role::kFilter) {
-      filter_bytes += get_resident_memory(config, node.index) + config.selection.slots * kSlotBytes;
+      filter_bytes +=
+          get_resident_memory(config, node.index) + config.nodes.at(node).slots * kSlotBytes;
     }
     process_bytes +=
         kProcessBytes[static_cast<size_t>(node.role)] + count_sockets(config, node) * kSocketBytes;
@@ -128,7 +130,7 @@ void check_resources(const Config& config, const std::vector<NodeId>& nodes,
     }
     file_count += node_file_count;
     task_count += kTaskCounts[static_cast<size_t>(node.role)];
-    if (node.role == Role::kFilter) task_count += config.selection.slots;
+    task_count += config.nodes.at(node).slots;
   }
   check_memory(config, nodes, limits.memory_bytes);
   if (file_count > limits.file_count) {
@@ -151,9 +153,12 @@ void check_network_requirements(const Config& config, const std::vector<NodeId>&
   for (const NodeId node : nodes) {
     const NodeConfig& settings = config.nodes.at(node);
     if (settings.http_port != 0) create_server_context(config.security.tls_directory);
-    if (node.role != Role::kEtcd) continue;
-    if (const auto files = find_tls_files(config, TlsIdentity::kMember))
+    if (node.role == Role::kManager) find_tls_files(config, TlsIdentity::kClient);
+    if (node.role != Role::kEtcd) {
+      check_secret(config);
+    } else if (const auto files = find_tls_files(config, TlsIdentity::kMember)) {
       check_certificate(files->certificate, settings.endpoint.host);
+    }
   }
 }
 

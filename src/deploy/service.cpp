@@ -11,6 +11,7 @@
 #include "config/disk_label.h"
 #include "config/load.h"
 #include "deploy/data_directory.h"
+#include "deploy/handover.h"
 #include "deploy/supervisor.h"
 #include "transport/local_address.h"
 
@@ -62,6 +63,17 @@ void detach_supervisor(const Deployment& deployment, int ready_pipe) {
   if (write(ready_pipe, "", 1) != 1) fmt::print(stderr, "talvik up was interrupted\n");
 }
 
+/// Returns the result of `supervise`, after the start of the nodes.
+int keep_nodes_on_failure(Console& console, const std::function<int()>& supervise) try {
+  return supervise();
+} catch (const Interrupted&) {
+  throw;
+} catch (const std::exception& error) {
+  // The destructors would end the readouts. The watchdog keeps those that a run needs.
+  console.print_message(fmt::format("the supervisor has failed: {}", error.what()));
+  _exit(1);
+}
+
 /// `ready_pipe` is -1 in the foreground.
 int run_supervisor(const Config& config, const ServiceOptions& options, int ready_pipe) {
   Console console;
@@ -73,16 +85,10 @@ int run_supervisor(const Config& config, const ServiceOptions& options, int read
   supervisor.start_nodes();
   console.print_message("cluster file: " +
                         get_cluster_file_path(deployment.data_directory).string());
-  try {
+  return keep_nodes_on_failure(console, [&] {
     if (ready_pipe >= 0) detach_supervisor(deployment, ready_pipe);
     return supervisor.supervise_nodes();
-  } catch (const Interrupted&) {
-    throw;
-  } catch (const std::exception& error) {
-    // The destructors would end the readouts. The watchdog keeps those that a run needs.
-    console.print_message(fmt::format("the supervisor has failed: {}", error.what()));
-    _exit(1);
-  }
+  });
 }
 
 std::filesystem::path find_service_directory(const ServiceOptions& options) {
@@ -132,6 +138,19 @@ int start_service(const Config& config, const ServiceOptions& options) {
   int wait_status = 0;
   const bool has_exited = waitpid(supervisor, &wait_status, 0) > 0 && WIFEXITED(wait_status);
   return has_exited ? WEXITSTATUS(wait_status) : 1;
+}
+
+std::optional<int> resume_service(ServiceOptions options) {
+  auto state = take_handover();
+  if (!state) return std::nullopt;
+  const SupervisorHandover& handover = state->second;
+  options.file = handover.file;
+  options.overrides = handover.overrides;
+  Console console;
+  Supervisor supervisor(parse_recorded_config(handover.source_text, handover.file), options,
+                        state->first, console, SupervisorListener(handover.listener_descriptor));
+  supervisor.adopt_nodes();
+  return keep_nodes_on_failure(console, [&] { return supervisor.supervise_nodes(); });
 }
 
 int reload_service(const ServiceOptions& options) {

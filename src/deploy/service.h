@@ -27,6 +27,9 @@ Config load_service_config(const ServiceOptions& options);
 /// `foreground`, this process is the supervisor, and returns after SIGTERM or SIGINT.
 int start_service(const Config& config, const ServiceOptions& options);
 
+/// If a supervisor has executed this program, supervises its nodes and returns the exit status.
+std::optional<int> resume_service(ServiceOptions options);
+
 /// Makes the supervisor of the data directory adopt the filters and storage nodes of
 /// `options.file`. Returns 0 once this host's added nodes have joined and its retired ones hold no
 /// data.

@@ -4,7 +4,9 @@
 
 #include "config/membership.h"
 #include "deploy/data_directory.h"
+#include "deploy/handover.h"
 #include "deploy/status_text.h"
+#include "http/api_tokens.h"
 
 namespace talvik {
 namespace {
@@ -14,6 +16,7 @@ constexpr Duration kHostStartupTime = 1s;
 /// The wait without progress where no timeout of the cluster is worth waiting for.
 constexpr Duration kShortTimeout = 5s;
 constexpr Duration kWaitMessageInterval = 3s;
+constexpr Duration kUpgradeCheckInterval = 1s;
 
 /// True if storage waits only for batches that no node has.
 bool lacks_only_lost_batches(const ClusterStatus& status) {
@@ -33,11 +36,12 @@ bool lacks_only_lost_batches(const ClusterStatus& status) {
 }  // namespace
 
 Supervisor::Supervisor(Config source, ServiceOptions options, Deployment& deployment,
-                       Console& console)
+                       Console& console, SupervisorListener listener)
     : source_(std::move(source)),
       options_(std::move(options)),
       deployment_(deployment),
       console_(console),
+      listener_(std::move(listener)),
       driver_(deployment, signals_, console,
               {.get_environment = options_.create_environment
                                       ? options_.create_environment(deployment.config)
@@ -52,6 +56,7 @@ void Supervisor::start_nodes() {
   };
   // A service runs in the foreground, and its restart is no command.
   if (!is_whole_cluster() && !options_.foreground &&
+      get_claimed_role(deployment_.config.security.api_token) == TokenRole::kAdmin &&
       std::ranges::any_of(deployment_.nodes, has_selection))
     edit_check_end_ = get_monotonic_time() + driver_.get_stall_timeout();
 }
@@ -67,12 +72,14 @@ int Supervisor::supervise_nodes() {
     update_monitor();
     advance_reload();
     apply_common_edit();
+    follow_upgrade();
     if (signals_.is_stop_requested() || !stop_requests_.empty()) result = advance_stop();
   }
   driver_.stop_cluster();
   // The client may start the next cluster before this process has ended.
   deployment_.lock.reset();
   deployment_.ports.reset();
+  deployment_.adopted_locks.clear();
   const std::string message = fmt::format("stopped the cluster in {}{}",
                                           deployment_.data_directory.string(), result->message);
   console_.print_message(message);
@@ -102,6 +109,19 @@ void Supervisor::update_monitor() {
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
   next_report_time_ = get_monotonic_time() + kWaitMessageInterval;
+}
+
+void Supervisor::follow_upgrade() try {
+  if (is_monitoring_ || get_monotonic_time() < next_upgrade_check_time_) return;
+  next_upgrade_check_time_ = get_monotonic_time() + kUpgradeCheckInterval;
+  LocalCluster& cluster = driver_.get_cluster();
+  const std::optional<ProcessHandover> processes = cluster.get_processes().create_handover();
+  if (!processes || cluster.has_any_pending_start() || !has_upgraded_nodes(*processes)) return;
+  console_.print_message("the supervisor follows its nodes to the installed program");
+  execute_supervisor(deployment_, {options_.file, options_.overrides, source_.text,
+                                   listener_.get_descriptor(), *processes});
+} catch (const std::system_error& error) {
+  console_.print_message(fmt::format("the supervisor keeps its program: {}", error.what()));
 }
 
 bool Supervisor::has_expired(const PendingRequest& request, Duration default_timeout) const {

@@ -13,10 +13,13 @@ namespace talvik {
 class Supervisor {
  public:
   /// `source` is the file of `options`, as read. `deployment` and `console` must outlive it.
-  Supervisor(Config source, ServiceOptions options, Deployment& deployment, Console& console);
+  Supervisor(Config source, ServiceOptions options, Deployment& deployment, Console& console,
+             SupervisorListener listener = {});
 
   /// Returns once the nodes are up. Throws, and leaves no node, if one cannot start.
   void start_nodes();
+  /// Replaces start_nodes after a handover.
+  void adopt_nodes() { driver_.adopt_nodes(); }
   /// Returns the exit status after the nodes have been stopped: 0 only if no data was discarded.
   int supervise_nodes();
 
@@ -33,6 +36,8 @@ class Supervisor {
   bool is_whole_cluster() const { return deployment_.is_whole_cluster(); }
   void handle_request(SupervisorClient client);
   void update_monitor();
+  /// Executes the installed program once all nodes run it, and nothing else is in progress.
+  void follow_upgrade();
   /// True if the cluster has made no progress for the timeout of `request`, or else
   /// `default_timeout`.
   bool has_expired(const PendingRequest& request, Duration default_timeout) const;
@@ -82,6 +87,7 @@ class Supervisor {
   Time next_edit_check_time_;
   bool is_monitoring_ = false;
   Time next_report_time_;
+  Time next_upgrade_check_time_;
 };
 
 }  // namespace talvik

@@ -42,7 +42,10 @@ class SupervisorClient {
 class SupervisorListener {
  public:
   SupervisorListener();
+  /// Takes the descriptor of the listener of this process's previous program.
+  explicit SupervisorListener(int descriptor) : socket_(descriptor) {}
 
+  int get_descriptor() const { return socket_.get(); }
   /// Returns `std::nullopt` at once if no client is waiting.
   std::optional<SupervisorClient> accept_client() const;
 

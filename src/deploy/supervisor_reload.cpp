@@ -140,7 +140,6 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
   driver_.stop_monitor();
   is_monitoring_ = false;
   std::set<NodeId> former_nodes(deployment_.nodes.begin(), deployment_.nodes.end());
-  const Config former_config = deployment_.config;
   change_members(deployment_, next, options.file, options.host);
   source_ = std::move(next);
   options_ = std::move(options);
@@ -149,10 +148,6 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
   selection_result_ = {};
 
   LocalCluster& cluster = driver_.get_cluster();
-  // A new node may take the port of one.
-  std::vector<NodeId> moved_nodes = list_moved_aggregators(former_config, deployment_.config);
-  std::erase_if(moved_nodes, [&](NodeId node) { return !former_nodes.contains(node); });
-  cluster.kill_nodes_and_wait(moved_nodes);
   for (const auto& [node, process_id] : cluster.get_processes().get_process_ids()) {
     if (node.role != Role::kEtcd && cluster.get_processes().is_running(node))
       kill(process_id, SIGHUP);

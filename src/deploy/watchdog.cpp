@@ -105,9 +105,20 @@ class OrphanKeeper {
   Time progress_time_ = get_monotonic_time();
 };
 
+void end_watchdog(pid_t process_id) {
+  // If the watchdog has been reaped, its id may belong to another process by now.
+  if (waitpid(process_id, nullptr, WNOHANG) == 0) {
+    kill(process_id, SIGKILL);
+    waitpid(process_id, nullptr, 0);
+  }
+}
+
 }  // namespace
 
-Watchdog::Watchdog(const WatchdogOptions& options) : owner_pipe_(create_pipe()) {
+Watchdog::Watchdog(const WatchdogOptions& options, const std::optional<ProcessHandover>& adopted)
+    : owner_pipe_(adopted ? std::pair(FileDescriptor(adopted->owner_pipe[0]),
+                                      FileDescriptor(adopted->owner_pipe[1]))
+                          : create_pipe()) {
   auto [read_end, write_end] = create_pipe();
   launcher_pipe_ = std::move(write_end);
   SpawnOptions spawn{.arguments = {"watchdog", options.data_directory},
@@ -119,15 +130,12 @@ Watchdog::Watchdog(const WatchdogOptions& options) : owner_pipe_(create_pipe()) 
   if (options.stall_timeout)
     spawn.arguments.push_back(fmt::format("--timeout={}ms", *options.stall_timeout / 1ms));
   process_id_ = spawn_talvik(spawn);
+  if (!adopted) return;
+  end_watchdog(adopted->watchdog_id);
+  close(adopted->watchdog_pipe);
 }
 
-Watchdog::~Watchdog() {
-  // If the watchdog has been reaped, its id may belong to another process by now.
-  if (waitpid(process_id_, nullptr, WNOHANG) == 0) {
-    kill(process_id_, SIGKILL);
-    waitpid(process_id_, nullptr, 0);
-  }
-}
+Watchdog::~Watchdog() { end_watchdog(process_id_); }
 
 int run_watchdog(const WatchdogOptions& options) {
   // A signal that ends the launcher must not end the watchdog too.

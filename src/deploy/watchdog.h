@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/system.h"
+#include "deploy/process_handover.h"
 
 namespace talvik {
 
@@ -18,13 +19,19 @@ struct WatchdogOptions {
 /// launcher's readouts. The nodes end when both processes have.
 class Watchdog {
  public:
-  explicit Watchdog(const WatchdogOptions& options);
+  /// It replaces the watchdog of `adopted`, and keeps its owner pipe.
+  Watchdog(const WatchdogOptions& options, const std::optional<ProcessHandover>& adopted);
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;
   ~Watchdog();
 
   /// For SpawnOptions::owner_pipe.
   int get_owner_pipe() const { return owner_pipe_.first.get(); }
+  /// Leaves `entries` empty.
+  ProcessHandover create_handover() const {
+    return {
+        {}, {owner_pipe_.first.get(), owner_pipe_.second.get()}, launcher_pipe_.get(), process_id_};
+  }
 
  private:
   std::pair<FileDescriptor, FileDescriptor> owner_pipe_;  // The watchdog shares its write end.

@@ -35,12 +35,6 @@ struct Identity {
   Certificate certificate{X509_new(), X509_free};
 };
 
-struct OutputFile {
-  fs::path path;
-  std::string contents;
-  mode_t mode;
-};
-
 void check_openssl(bool succeeded, std::string_view operation) {
   if (succeeded) return;
   throw std::runtime_error(
@@ -119,8 +113,8 @@ std::string format_alternative_names(const std::vector<std::string>& hosts) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-std::vector<OutputFile> create_files(const fs::path& directory,
-                                     const std::vector<std::string>& hosts) {
+std::vector<CredentialFile> create_files(const fs::path& directory,
+                                         const std::vector<std::string>& hosts) {
   const Identity authority = create_identity("talvik-ca", nullptr,
                                              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                               {NID_key_usage, "critical,keyCertSign"},
@@ -137,20 +131,20 @@ std::vector<OutputFile> create_files(const fs::path& directory,
                                     {NID_subject_alt_name, format_alternative_names(api_names)}});
   const TlsFiles member_files = get_tls_files(directory, TlsIdentity::kMember);
   const TlsFiles client_files = get_tls_files(directory, TlsIdentity::kClient);
-  return {{directory / kSecretFileName, generate_token(), kPrivateMode},
-          {directory / kApiTokenFileName, generate_token(), kPrivateMode},
-          {directory / kApiCertificateFileName, format_certificate(api), kPublicMode},
-          {directory / kApiKeyFileName, format_key(api), kPrivateMode},
-          {member_files.authority, format_certificate(authority), kPublicMode},
-          {member_files.certificate, format_certificate(member), kPublicMode},
-          {member_files.key, format_key(member), kPrivateMode},
-          {client_files.certificate, format_certificate(client), kPublicMode},
-          {client_files.key, format_key(client), kPrivateMode}};
+  return {{directory / kSecretFileName, generate_token()},
+          {directory / kApiTokenFileName, generate_token()},
+          {directory / kApiCertificateFileName, format_certificate(api), /*is_private=*/false},
+          {directory / kApiKeyFileName, format_key(api)},
+          {member_files.authority, format_certificate(authority), /*is_private=*/false},
+          {member_files.certificate, format_certificate(member), /*is_private=*/false},
+          {member_files.key, format_key(member)},
+          {client_files.certificate, format_certificate(client), /*is_private=*/false},
+          {client_files.key, format_key(client)}};
 }
 
-void write_new_file(const OutputFile& output) {
-  const FileDescriptor file(
-      open(output.path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, output.mode));
+void write_new_file(const CredentialFile& output) {
+  const FileDescriptor file(open(output.path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                 output.is_private ? kPrivateMode : kPublicMode));
   check_system_call(file &&
                         write(file.get(), output.contents.data(), output.contents.size()) ==
                             std::ssize(output.contents) &&
@@ -161,9 +155,12 @@ void write_new_file(const OutputFile& output) {
 }  // namespace
 
 void generate_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
-  const std::vector<OutputFile> files = create_files(directory, hosts);
+  write_credentials(directory, create_files(directory, hosts));
+}
+
+void write_credentials(const fs::path& directory, const std::vector<CredentialFile>& files) {
   try {
-    for (const OutputFile& file : files) {
+    for (const CredentialFile& file : files) {
       if (!fs::exists(fs::symlink_status(file.path))) continue;
       throw InputError(
           fmt::format("{} exists; credentials are never overwritten, so name another "
@@ -174,7 +171,7 @@ void generate_credentials(const fs::path& directory, const std::vector<std::stri
       create_durable_directories(directory);
       fs::permissions(directory, fs::perms::owner_all);
     }
-    for (const OutputFile& file : files) write_new_file(file);
+    for (const CredentialFile& file : files) write_new_file(file);
     sync_path(directory);
   } catch (const std::system_error& error) {
     throw InputError(error.what());

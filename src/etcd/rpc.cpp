@@ -186,14 +186,15 @@ void RpcClient::reset_backoff() {
 }
 
 struct RpcServer::State {
-  /// The tag of its own acceptance, then of its own completion.
+  /// The tag of its own acceptance, request and completion.
   struct Exchange {
     grpc::GenericServerContext context;
     grpc::GenericServerAsyncReaderWriter stream{&context};
-    bool answered = false;
+    grpc::ByteBuffer request;
+    int step = 0;
   };
 
-  std::function<std::string()> get_response;
+  Handler handler;
   grpc::AsyncGenericService service;
   std::unique_ptr<grpc::ServerCompletionQueue> queue;
   std::unique_ptr<grpc::Server> server;
@@ -212,21 +213,27 @@ struct RpcServer::State {
     while (queue->Next(&tag, &succeeded)) {
       auto* exchange = static_cast<Exchange*>(tag);
       const std::lock_guard lock(mutex);
-      if (stopped || !succeeded || exchange->answered) {
+      const int step = exchange->step++;
+      if (stopped || !succeeded || step == 2) {
         delete exchange;
-        continue;
+      } else if (step == 0) {
+        exchange->stream.Read(&exchange->request, tag);
+        accept_call();
+      } else {
+        grpc::Slice request;
+        std::ignore = exchange->request.DumpToSingleSlice(&request);
+        const std::string response =
+            handler(exchange->context.method(), std::string(request.begin(), request.end()));
+        exchange->stream.WriteAndFinish(create_buffer(response), {}, grpc::Status::OK, tag);
       }
-      exchange->answered = true;
-      exchange->stream.WriteAndFinish(create_buffer(get_response()), {}, grpc::Status::OK, tag);
-      accept_call();
     }
   }
 };
 
 RpcServer::RpcServer(const std::string& address, const std::optional<TlsFiles>& tls,
-                     std::function<std::string()> get_response)
+                     Handler handler)
     : state_(std::make_unique<State>()) {
-  state_->get_response = std::move(get_response);
+  state_->handler = std::move(handler);
   grpc::ServerBuilder builder;
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);

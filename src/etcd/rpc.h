@@ -48,12 +48,13 @@ class RpcClient {
   std::unique_ptr<State> state_;
 };
 
-/// Answers every call with the result of `get_response`, which runs on the server's own thread.
+/// Answers every call with the result of `handler`, which runs on the server's own thread.
 /// With `tls`, it requires a client certificate. Throws InputError if it cannot bind `address`.
 class RpcServer {
  public:
-  RpcServer(const std::string& address, const std::optional<TlsFiles>& tls,
-            std::function<std::string()> get_response);
+  using Handler = std::function<std::string(std::string_view method, std::string_view request)>;
+
+  RpcServer(const std::string& address, const std::optional<TlsFiles>& tls, Handler handler);
   ~RpcServer();
 
  private:

@@ -5,7 +5,7 @@
 namespace talvik {
 
 /// What keeps the detector busy, or an event undecided: a reason, and a node only if a measurement
-/// singles that node out. docs/operations.md explains each reason.
+/// singles that node out. docs/guides/shift.md explains each reason.
 struct BusyCause {
   /// These values are stored. The first six are those of Role, and say no more than the role.
   enum Reason : uint8_t {

@@ -19,7 +19,7 @@ bool read_header(ByteView input, Header& header) {
 }
 
 std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& batch,
-                                           StoredEventView& event) {
+                                           const uint8_t* verified_end, StoredEventView& event) {
   event.fragments.reserve(event.header.fragment_count);
   while (!input.empty() && event.fragments.size() < event.header.fragment_count) {
     const auto* fragment = reinterpret_cast<const FragmentHeader*>(input.data());
@@ -29,7 +29,8 @@ std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& ba
     }
     const size_t size = get_fragment_size(fragment->payload_size);
     const ByteView padding = input.first(size).subspan(sizeof *fragment + fragment->payload_size);
-    if (fragment->checksum != compute_fragment_checksum(*fragment) ||
+    if ((input.data() >= verified_end &&
+         fragment->checksum != compute_fragment_checksum(*fragment)) ||
         std::ranges::any_of(padding, [](uint8_t byte) { return byte != 0; })) {
       return fmt::format("fragment {} has a bad checksum or padding", event.fragments.size());
     }
@@ -46,7 +47,8 @@ std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& ba
   }
   const bool incomplete = (event.header.flags & kEventIncomplete) != 0;
   if (event.fragments.size() != event.header.fragment_count ||
-      incomplete != (event.fragments.size() < batch.source_count)) {
+      (event.is_reduced() ? event.header.flags != kEventReduced || batch.version < 4
+                          : incomplete != (event.fragments.size() < batch.source_count))) {
     return fmt::format("{} fragments contradict fragment_count={} or flags={}",
                        event.fragments.size(), event.header.fragment_count, event.header.flags);
   }
@@ -59,7 +61,28 @@ std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& ba
 
 }  // namespace
 
-std::variant<BatchView, std::string> parse_batch(ByteView input) {
+std::optional<size_t> verify_batch_fragments(ByteView received, size_t verified_size) {
+  if (received.size() < sizeof(BatchHeader)) return 0;
+  size_t offset = std::max(verified_size, sizeof(BatchHeader));
+  for (StoredEventHeader event; read_header(received.subspan(offset), event);
+       offset += event.size) {
+    if (event.size % 8 != 0) return std::nullopt;
+    ByteView input = received.subspan(offset, event.size).subspan(sizeof event);
+    for (size_t count = 0; count < event.fragment_count; ++count) {
+      const auto* fragment = reinterpret_cast<const FragmentHeader*>(input.data());
+      if (input.size() < sizeof *fragment ||
+          input.size() < get_fragment_size(fragment->payload_size) ||
+          fragment->checksum != compute_fragment_checksum(*fragment)) {
+        return std::nullopt;
+      }
+      input = input.subspan(get_fragment_size(fragment->payload_size));
+    }
+  }
+  return offset;
+}
+
+std::variant<BatchView, std::string> parse_batch(ByteView input, size_t verified_size) {
+  const uint8_t* verified_end = input.data() + verified_size;
   BatchView batch;
   const BatchHeader& header = batch.header;
   if (!read_header(input, batch.header) || header.magic != kBatchMagic) {
@@ -77,7 +100,7 @@ std::variant<BatchView, std::string> parse_batch(ByteView input) {
                          batch.events.size() - 1, header.first_event);
     }
     const ByteView fragments = input.first(event.header.size).subspan(sizeof event.header);
-    if (const auto error = parse_fragments(fragments, header, event)) {
+    if (const auto error = parse_fragments(fragments, header, verified_end, event)) {
       return fmt::format("run={} event={}: {}", header.run, event.header.event, *error);
     }
     next_event = event.header.event + 1;

@@ -95,8 +95,9 @@ std::optional<SegmentIndex> parse_segment_index(const SegmentHeader& header, Byt
 }
 
 std::variant<BatchView, std::string> parse_segment_batch(ByteView input, RunNumber run,
-                                                         const SegmentEntry& entry) {
-  auto result = parse_batch(input);
+                                                         const SegmentEntry& entry,
+                                                         size_t verified_size) {
+  auto result = parse_batch(input, verified_size);
   const auto* batch = std::get_if<BatchView>(&result);
   if (batch != nullptr &&
       (batch->header.run != run || batch->header.first_event != entry.first_event ||

@@ -1,4 +1,4 @@
-// Published event files (docs/formats.md). A segment holds committed batches of one run:
+// Published event files (docs/internals/formats.md). A segment holds committed batches of one run:
 //
 //   a record with a SegmentHeader; the batches, each at a multiple of kSegmentAlignment;
 //   a record with the index, which ends the file. Every other byte is zero.
@@ -76,7 +76,8 @@ Bytes encode_segment_index(const std::vector<SegmentEntry>& entries);
 /// `entry.offset` on.
 [[nodiscard]] std::variant<BatchView, std::string> parse_segment_batch(ByteView input,
                                                                        RunNumber run,
-                                                                       const SegmentEntry& entry);
+                                                                       const SegmentEntry& entry,
+                                                                       size_t verified_size = 0);
 
 struct ByteRange {
   uint64_t offset = 0;

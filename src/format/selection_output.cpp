@@ -105,8 +105,9 @@ bool is_valid_conditions_version(std::string_view version) {
 }
 
 Bytes encode_event_trailer(EventNumber event, const EventContext& context, PathView high_paths,
-                           ByteView products) {
-  const Bytes encoded_context = encode(context);
+                           ByteView products, std::optional<Duration> trigger_time) {
+  Bytes encoded_context = encode(context);
+  if (trigger_time) Encoder(encoded_context).write(*trigger_time);
   Bytes trailer = encode(TrailerHeader{0, static_cast<uint16_t>(high_paths.size()),
                                        static_cast<uint16_t>(encoded_context.size()), event});
   append_padded(trailer, encoded_context);
@@ -128,14 +129,22 @@ std::optional<EventTrailerView> parse_event_trailer(ByteView input, EventNumber 
   const size_t paths_size = round_up(header.path_count * sizeof(uint16_t), kAlignment);
   const size_t context_size = round_up(header.context_size, kAlignment);
   if (context_size + paths_size > input.size()) return std::nullopt;
-  std::optional<EventContext> context = decode<EventContext>(input.first(header.context_size));
-  if (context ? !is_valid_conditions_version(context->conditions_version) : context_size > 0)
+  std::optional<EventContext> context;
+  std::optional<Duration> trigger_time;
+  Decoder decoder(input.first(header.context_size));
+  const auto read_if_present = [&](auto& field) {
+    return decoder.get_remaining().empty() || decoder.read(field.emplace());
+  };
+  if (!read_if_present(context) || !read_if_present(trigger_time) ||
+      !decoder.get_remaining().empty() ||
+      (context && !is_valid_conditions_version(context->conditions_version))) {
     return std::nullopt;
+  }
   input = input.subspan(context_size);
   const PathView paths(reinterpret_cast<const uint16_t*>(input.data()), header.path_count);
   std::optional<std::vector<ProductView>> products = parse_products(input.subspan(paths_size));
   if (!products || !is_valid_path_list(paths, kMaskPathCount, kMaxPathCount)) return std::nullopt;
-  return EventTrailerView{paths, std::move(*products), std::move(context)};
+  return EventTrailerView{paths, std::move(*products), std::move(context), trigger_time};
 }
 
 }  // namespace talvik

@@ -1,5 +1,5 @@
 // What a stored event has beside its fragments: its context, trigger paths and products
-// (docs/formats.md).
+// (docs/internals/formats.md).
 #pragma once
 
 #include <optional>
@@ -63,14 +63,16 @@ struct EventContext {
   bool operator==(const EventContext&) const = default;
 };
 
-/// Returns the bytes that follow the fragments of a stored event. `products` are encoded.
+/// Returns the bytes that follow the fragments of a stored event. `products` are encoded. Only a
+/// reduced event needs `trigger_time`, because it may keep no fragment.
 Bytes encode_event_trailer(EventNumber event, const EventContext& context, PathView high_paths,
-                           ByteView products);
+                           ByteView products, std::optional<Duration> trigger_time = {});
 
 struct EventTrailerView {
   PathView high_paths;
   std::vector<ProductView> products;
   std::optional<EventContext> context;  ///< Unset in a batch of version 1 or 2.
+  std::optional<Duration> trigger_time;
 };
 
 /// `input` must be 8-byte aligned. Returns `std::nullopt` unless it is a trailer of `event`.

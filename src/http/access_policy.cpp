@@ -1,9 +1,6 @@
 #include "http/access_policy.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
-#include <openssl/crypto.h>
-#include <openssl/sha.h>
 
 #include "base/checksum.h"
 #include "config/syntax/ipv4.h"
@@ -11,12 +8,6 @@
 
 namespace talvik {
 namespace {
-
-std::array<uint8_t, SHA256_DIGEST_LENGTH> compute_digest(std::string_view text) {
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(view_text(text).data(), text.size(), digest.data());
-  return digest;
-}
 
 const char* get_scheme(const Config& config) {
   return config.security.tls_directory.empty() ? "http" : "https";
@@ -34,9 +25,14 @@ std::string compute_cluster_tag(const Config& config) {
 }
 
 AccessPolicy::AccessPolicy(const Config& config, NodeId node)
-    // cpp-httplib percent-decodes header values, so the expected token is decoded too.
-    : token_(httplib::detail::decode_url(config.security.api_token, false)),
-      host_(config.nodes.at(node).endpoint.host) {
+    : token_(decode_token(config.security.api_token)), host_(config.nodes.at(node).endpoint.host) {
+  if (const TokenRole role = get_claimed_role(token_);
+      node.role == Role::kManager && role != TokenRole::kAdmin) {
+    throw InputError(
+        fmt::format("a manager needs the admin token, but security.api_token_file has a {} token; "
+                    "use `talvik credentials bundle --role manager`",
+                    get_token_role_name(role)));
+  }
   if (token_.empty() && node.role == Role::kManager) {
     local_token_path_ = get_local_token_path(config);
     read_or_create_local_token(local_token_path_);
@@ -66,14 +62,16 @@ bool AccessPolicy::allows_origin(const std::string& origin_header,
 
 bool AccessPolicy::allows_authorization(std::string_view method,
                                         std::string_view authorization_header) const {
-  if (token_.empty() && method == "GET") return true;
-  if (token_.empty() && local_token_path_.empty()) return false;
+  return (token_.empty() && method == "GET") || find_role(authorization_header);
+}
+
+std::optional<TokenRole> AccessPolicy::find_role(std::string_view authorization_header) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (token_.empty() && local_token_path_.empty()) return std::nullopt;
   // Reading the file each time keeps the managers in agreement if it is removed or replaced.
   const std::string token = token_.empty() ? read_or_create_local_token(local_token_path_) : token_;
-  // Digests have equal sizes, so that the time does not reveal the size of the token either.
-  const auto expected = compute_digest("Bearer " + token);
-  const auto actual = compute_digest(authorization_header);
-  return CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0;
+  if (!authorization_header.starts_with(kScheme)) return std::nullopt;
+  return verify_token(std::string(authorization_header.substr(kScheme.size())), token);
 }
 
 std::string AccessPolicy::describe_token_file() const {

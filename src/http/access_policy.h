@@ -3,6 +3,7 @@
 #include <set>
 
 #include "config/config.h"
+#include "http/api_tokens.h"
 
 namespace talvik {
 
@@ -17,7 +18,8 @@ std::string compute_cluster_tag(const Config& config);
 /// Decides from its headers whether an HTTP request to one node may be served.
 class AccessPolicy {
  public:
-  /// For a manager, creates the local token if the cluster needs one.
+  /// For a manager, creates the local token if the cluster needs one, and throws InputError unless
+  /// it has the admin token.
   AccessPolicy(const Config& config, NodeId node);
 
   /// Without `security.api_token_file`, only loopback names pass, which defeats DNS rebinding. With
@@ -26,8 +28,9 @@ class AccessPolicy {
   /// True for a page from the requested host itself or from one of the cluster's managers.
   bool allows_origin(const std::string& origin_header, const std::string& host_header) const;
   /// Without `security.api_token_file`, GET is open and other methods need the local token.
-  /// The comparison takes the same time wherever the tokens differ.
   bool allows_authorization(std::string_view method, std::string_view authorization_header) const;
+  /// Returns the role of the header's token, if that is valid.
+  std::optional<TokenRole> find_role(std::string_view authorization_header) const;
   std::string describe_token_file() const;
 
  private:

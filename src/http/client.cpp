@@ -39,7 +39,10 @@ httplib::Client create_client(const Config& config, NodeId node, Duration timeou
   set_timeouts(client, timeout);
   client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
   if (!config.security.api_token.empty()) {
-    client.set_bearer_token_auth(config.security.api_token);
+    // A host that may only read must not learn a token that may do more.
+    const std::string& token = config.security.api_token;
+    client.set_bearer_token_auth(is_command ? token
+                                            : derive_token(decode_token(token), TokenRole::kRead));
   } else if (is_command) {
     client.set_bearer_token_auth(read_local_token(get_local_token_path(config)));
   }

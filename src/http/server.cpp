@@ -130,6 +130,15 @@ void HttpServer::add_public_file(const std::string& path, std::string_view conte
   public_files_[path] = {content, content_type};
 }
 
+void HttpServer::require_role(const httplib::Request& request, TokenRole role,
+                              std::string_view action) const {
+  const TokenRole actual =
+      policy_.find_role(request.get_header_value("Authorization")).value_or(TokenRole::kRead);
+  if (actual == role || actual == TokenRole::kAdmin) return;
+  throw HttpError(403, fmt::format("{} needs the {} token, but this is the {} token", action,
+                                   get_token_role_name(role), get_token_role_name(actual)));
+}
+
 void HttpServer::start() {
   listener_.emplace(socket_.get(), tls_context_.get(), thread_count_,
                     [this](HttpConnection& connection) {

@@ -29,6 +29,8 @@ class HttpServer : public httplib::Server {
 
   /// Serves `content`, which must outlive the server, at `path` without requiring the token.
   void add_public_file(const std::string& path, std::string_view content, const char* content_type);
+  /// Throws HttpError unless the token of `request` has `role`, or is the admin token.
+  void require_role(const httplib::Request& request, TokenRole role, std::string_view action) const;
   /// Starts the threads. Add every handler first.
   void start();
 

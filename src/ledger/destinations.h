@@ -1,4 +1,4 @@
-// What the ledger records about the destinations of transfers (docs/transfer.md).
+// What the ledger records about the destinations of transfers (docs/reference/transfer.md).
 #pragma once
 
 #include "ledger/event_intervals.h"

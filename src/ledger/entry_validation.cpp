@@ -21,7 +21,7 @@ class EntryValidator {
     for (const LedgerRecord& record : entry.records) {
       std::visit([this](const auto& alternative) { this->check_record(alternative); }, record);
     }
-    check_decided_events();
+    check_decided_events(list_decided_intervals(entry.records, state_.run));
     return defect_;
   }
 
@@ -51,14 +51,18 @@ class EntryValidator {
     require_open_run(outcome.run);
     require(is_well_formed(outcome, state_.source_count), "malformed outcome: first_event={}",
             outcome.first_event);
-    decided_events_.push_back(outcome.get_events());
+  }
+
+  void check_record(const KeptEvents& kept) {
+    require(is_well_formed(kept) && is_well_formed(kept.batch, state_.source_count),
+            "malformed outcome: first_event={}", kept.batch.first_event);
+    for_each_outcome(kept, [this](const BlockOutcome& outcome) { check_record(outcome); });
   }
 
   void check_record(const RejectedEvents& rejected) {
     require_open_run(rejected.run);
-    const std::vector<EventInterval> intervals = rejected.unpack_intervals();
-    require(!intervals.empty(), "malformed outcome: first_event={}", rejected.first_event);
-    decided_events_.insert(decided_events_.end(), intervals.begin(), intervals.end());
+    require(!rejected.unpack_ranges().empty(), "malformed outcome: first_event={}",
+            rejected.first_event);
   }
 
   void check_record(const RunStart& start) {
@@ -179,14 +183,16 @@ class EntryValidator {
             "wrong conditions: luminosity_block={} is committed", conditions.luminosity_block);
   }
 
-  void check_decided_events() {
-    std::ranges::sort(decided_events_, {}, &EventInterval::first);
+  void check_decided_events(const std::vector<EventInterval>& intervals) {
     EventNumber previous_end = state_.decided_below;
-    for (const EventInterval events : decided_events_) {
+    auto decided = state_.decided_above.begin();
+    for (const EventInterval events : intervals) {
+      while (decided != state_.decided_above.end() && decided->end <= events.first) ++decided;
+      const bool is_decided = decided != state_.decided_above.end() && decided->first < events.end;
       require(events.first < events.end && events.end <= issued_end_,
               "unrecorded outcome: events {} to {} are not below issued_end={}", events.first,
               events.end - 1, issued_end_);
-      require(events.first >= previous_end && !intersects(state_.decided_above, events),
+      require(events.first >= previous_end && !is_decided,
               "second outcome: an event from {} to {} is decided", events.first, events.end - 1);
       previous_end = events.end;
     }
@@ -198,7 +204,6 @@ class EntryValidator {
   TriggerProgress open_block_;
   size_t started_change_count_;
   size_t closed_block_count_ = 0;
-  std::vector<EventInterval> decided_events_;
   std::string defect_;
 };
 

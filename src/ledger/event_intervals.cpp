@@ -5,7 +5,9 @@ namespace talvik {
 bool add_intervals(std::vector<EventInterval>& intervals, std::span<const EventInterval> added) {
   if (added.empty()) return true;
   const auto first = std::ranges::lower_bound(intervals, added[0].first, {}, &EventInterval::end);
+  const auto end = std::ranges::upper_bound(intervals, added.back().end, {}, &EventInterval::first);
   std::vector<EventInterval> merged;
+  merged.reserve(added.size() + std::max<ptrdiff_t>(end - first, 0));
   bool is_disjoint = true;
   const auto append_interval = [&](EventInterval next) {
     if (merged.empty() || merged.back().end < next.first) return merged.push_back(next);

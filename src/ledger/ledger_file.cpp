@@ -29,15 +29,6 @@ void add_span(std::vector<RelocationSpan>& spans, const RelocationSpan& added) {
   spans.push_back(added);
 }
 
-void apply_record(LedgerSummary& summary, const BlockOutcome& outcome) {
-  if (outcome.run != summary.run) return;
-  add_intervals(summary.decided, std::array{outcome.get_events()});
-}
-
-void apply_record(LedgerSummary& summary, const RejectedEvents& rejected) {
-  if (rejected.run == summary.run) add_intervals(summary.decided, rejected.unpack_intervals());
-}
-
 void apply_record(LedgerSummary& summary, const RunStart& start) {
   summary.run = start.run;
   summary.state = RunState::kRunning;
@@ -171,6 +162,7 @@ void LedgerSummary::apply(const LedgerEntry& entry, ByteView encoded) {
   for (const LedgerRecord& record : entry.records) {
     std::visit([this](const auto& alternative) { apply_record(*this, alternative); }, record);
   }
+  add_intervals(decided, list_decided_intervals(entry.records, run));
 }
 
 void LedgerSummary::add_loss(const EventLoss& loss) {

@@ -1,5 +1,5 @@
-// The ledger archive of a storage node (docs/formats.md). File i holds the entries with sequence
-// numbers from i * kLedgerFileEntries + 1 to (i + 1) * kLedgerFileEntries:
+// The ledger archive of a storage node (docs/internals/formats.md). File i holds the entries with
+// sequence numbers from i * kLedgerFileEntries + 1 to (i + 1) * kLedgerFileEntries:
 //
 //   a record with the LedgerSummary of all earlier entries, then one record for each entry.
 //
@@ -60,6 +60,10 @@ struct LedgerSummary {
   /// true for all later ones, so a binary search over the files finds the outcome of an event.
   /// Likewise, the RunStart of run r is in the last file whose summary has `run` < r.
   bool is_decided(RunNumber event_run, EventInterval events) const;
+  /// True if the batch is committed, or can no longer be: its outcome decides its first event.
+  bool is_decided(const BatchKey& key) const {
+    return is_decided(key.run, {key.first_event, key.first_event + 1});
+  }
   /// True if all events of the run are pruned.
   bool is_pruned(RunNumber queried_run) const;
   /// The batches of the run with a lower first event are pruned.

@@ -233,19 +233,16 @@ RunIndex* LedgerIndexBuilder::update_current_run(RunNumber run) {
 void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
   RunIndex* run = update_current_run(outcome.run);
   if (run == nullptr) return;
-  run->counts.rejected += outcome.event_count;
+  run->counts.add_outcome(outcome);
   run->masked_rejected_count += count_masked_rejections(outcome);
   for (const KeptEvent& kept : outcome.kept) {
     if (kept.index >= outcome.event_count) continue;
     const EventNumber event = outcome.first_event + kept.index;
     const bool is_incomplete = (kept.flags & kEventIncomplete) != 0;
-    --run->counts.rejected;
-    ++(is_incomplete ? run->counts.incomplete : run->counts.accepted);
-    (is_incomplete ? unclosed_incomplete_ : unclosed_accepted_).push_back({event, event + 1});
+    auto& whole_events = is_incomplete ? unclosed_incomplete_ : unclosed_accepted_;
+    (kept.is_reduced() ? unclosed_reduced_ : whole_events).push_back({event, event + 1});
     if ((kept.flags & kEventSelectionError) != 0) unclosed_errors_.push_back({event, event + 1});
   }
-  run->counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
-  run->counts.payload_bytes += outcome.payload_bytes;
   unclosed_events_.push_back(outcome.get_events());
   std::vector<SourceId> masked_sources;
   for (const MissingRange& range : outcome.missing) {
@@ -257,6 +254,10 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
     unclosed_missing_[range.source].push_back({first, first + range.count});
   }
   if (!masked_sources.empty()) unclosed_masked_[masked_sources].push_back(outcome.get_events());
+}
+
+void LedgerIndexBuilder::add_record(const KeptEvents& kept) {
+  for_each_outcome(kept, [this](const BlockOutcome& outcome) { add_record(outcome); });
 }
 
 void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
@@ -308,6 +309,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_events_.clear();
   unclosed_accepted_.clear();
   unclosed_incomplete_.clear();
+  unclosed_reduced_.clear();
   unclosed_errors_.clear();
   unclosed_uncertainties_.clear();
   paused_vetoed_count_ = 0;
@@ -335,6 +337,7 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   unclosed_path_counts_.erase(block.interval.luminosity_block);
   summary.accepted = close_intervals(unclosed_accepted_, block.interval);
   summary.incomplete = close_intervals(unclosed_incomplete_, block.interval);
+  summary.reduced = close_intervals(unclosed_reduced_, block.interval);
   summary.rejected =
       close_intervals(unclosed_events_, block.interval) - summary.accepted - summary.incomplete;
   for (auto& [source, intervals] : unclosed_missing_) {
@@ -481,8 +484,9 @@ BatchLocator::BatchLocator(const RunIndex& run) : moves_(run.moves) {
 
 std::array<uint16_t, 2> BatchLocator::get_holders(const BlockOutcome& outcome) const {
   std::array<uint16_t, 2> holders = outcome.storage_nodes;
-  auto move = std::ranges::lower_bound(moves_, outcome.first_event, {}, &BatchMove::first_event);
-  for (; move != moves_.end() && move->first_event == outcome.first_event; ++move) {
+  auto move = std::ranges::lower_bound(moves_, outcome.get_batch_events().first, {},
+                                       &BatchMove::first_event);
+  for (; move != moves_.end() && move->first_event == outcome.get_batch_events().first; ++move) {
     if (move->batch_id == outcome.batch_id) {
       std::ranges::replace(holders, move->old_node, move->new_node);
     }

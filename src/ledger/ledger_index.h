@@ -24,7 +24,19 @@ struct LuminositySummary {
   uint64_t incomplete = 0;
   std::vector<MissingCount> missing_sources;  ///< For any reason but a mask; by source.
   Bytes path_counts;                          ///< See add_path_counts.
-  TALVIK_FIELDS(interval, accepted, rejected, incomplete, missing_sources, path_counts)
+  uint64_t reduced = 0;                       ///< The part of `rejected` that has a record.
+
+  uint64_t count_kept_events() const { return accepted + incomplete + reduced; }
+
+  void visit_fields(auto&& write) const {
+    write(interval, accepted);
+    write_count(write, rejected, reduced);
+    write(incomplete, missing_sources, path_counts);
+  }
+  bool visit_fields(auto&& read) {
+    return read(interval, accepted) && read_count(read, rejected, reduced) &&
+           read(incomplete, missing_sources, path_counts);
+  }
 };
 
 /// What decides, with its LuminositySummary, whether a luminosity block is fit for analysis.
@@ -172,6 +184,7 @@ class LedgerIndexBuilder {
  private:
   void add_record(const BlockOutcome& outcome);
   void add_record(const RejectedEvents& rejected);
+  void add_record(const KeptEvents& kept);
   void add_record(const RawBatch& /*batch*/) {}
   void add_record(const RunStart& start);
   void add_record(const RunStateChange& change);
@@ -180,6 +193,7 @@ class LedgerIndexBuilder {
   void add_record(const LuminosityBlock& block);
   void add_record(const SourceChange& change);
   void add_record(const StorageChange& /*change*/) {}
+  void add_record(const EventTimings& /*timings*/) {}
   void add_record(const LedgerIdentity& /*identity*/) {}
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);
@@ -189,6 +203,8 @@ class LedgerIndexBuilder {
   void add_record(const StorageRetirement& /*retirement*/) {}
   void add_record(const NodeMounts& /*mounts*/) {}
   void add_record(const NodeDisk& /*disk*/) {}
+  void add_record(const VersionChange& /*change*/) {}
+  void add_record(const NodeRestart& /*restart*/) {}
   void add_record(const RunCheckpoint& /*checkpoint*/) {}
   void add_record(const RunRetirement& /*retirement*/) {}
   void add_record(const DestinationRecord& /*record*/) {}
@@ -229,6 +245,7 @@ class LedgerIndexBuilder {
   std::vector<EventInterval> unclosed_events_;
   std::vector<EventInterval> unclosed_accepted_;
   std::vector<EventInterval> unclosed_incomplete_;
+  std::vector<EventInterval> unclosed_reduced_;
   std::vector<EventInterval> unclosed_errors_;
   uint64_t paused_vetoed_count_ = 0;  // In the closed blocks of the current run.
   std::map<uint32_t, Uncertainty> unclosed_uncertainties_;            // By luminosity block.

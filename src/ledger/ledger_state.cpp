@@ -11,6 +11,8 @@
 namespace talvik {
 namespace {
 
+// Later checkpoints differ only in Since fields.
+constexpr uint16_t kLastConvertedVersion = 5;
 // Exceeds the length of the command queue, in which a repetition may wait behind other commands.
 constexpr size_t kRecentRequestCount = 2048;
 // Every readout gets the release state. Beyond the minimum, it has an exception only if that
@@ -18,8 +20,10 @@ constexpr size_t kRecentRequestCount = 2048;
 constexpr uint64_t kMinReleasedEventCount = 32;
 constexpr size_t kMinReleaseExceptions = 16;
 
-/// Returns the first event to which a mask or unmask command applies, or 0 for another `record`.
+/// Returns the first event to which a mask or unmask command applies, the id of a restart, or 0
+/// for another `record`.
 EventNumber find_affected_event(const LedgerRecord& record, const std::vector<SourceMask>& masks) {
+  if (const auto* restart = std::get_if<NodeRestart>(&record)) return restart->id;
   if (const auto* change = std::get_if<SourceChange>(&record)) return change->event;
   const auto* failure = std::get_if<SourceFailure>(&record);
   const auto mask = std::find_if(masks.rbegin(), masks.rend(), [&](const SourceMask& other) {
@@ -56,10 +60,16 @@ bool is_automatic_mask(const LedgerEntry& entry, const LedgerRecord& record) {
          std::holds_alternative<SourceChange>(record);
 }
 
+Bytes encode_checkpoint(const LedgerState& state) { return encode(state); }
+
 std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
   uint16_t version = 0;
   if (!Decoder(checkpoint).read(version) || !is_known_ledger_version(version)) return std::nullopt;
-  if (version == kLedgerVersion) return decode<LedgerState>(checkpoint);
+  if (version > kLastConvertedVersion) {
+    std::optional<LedgerState> state = decode<LedgerState>(checkpoint);
+    if (state) state->version = std::max(version, kLedgerVersion);
+    return state;
+  }
   std::optional<LedgerState> state = decode_released_checkpoint(checkpoint, version);
   if (state && version < 5) {
     remove_failures_without_mask(*state);
@@ -70,6 +80,7 @@ std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
 
 void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_position) {
   position = next_position;
+  version = std::max(version, entry.version);
   for (const LedgerRecord& record : entry.records) {
     std::visit([this](const auto& alternative) { this->apply(alternative); }, record);
     // The record that carries out a command follows its OperatorAction.
@@ -89,6 +100,7 @@ void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_posi
     }
     if (entry.version < 6) convert_released_menu_record(*this, record);
   }
+  add_decided(list_decided_intervals(entry.records, run));
   std::erase_if(masks, [this](const SourceMask& mask) {
     return mask.events.end <= std::max(decided_below, mask.events.first);
   });
@@ -128,9 +140,22 @@ ReleaseState LedgerState::get_release_state() const {
   const size_t long_count = std::ranges::count_if(decided_above, [](EventInterval decided) {
     return decided.count_events() >= kMinReleasedEventCount;
   });
-  ReleaseState released = create_release_state(decided_below, decided_above);
-  released.limit_gaps(std::clamp(long_count, kMinReleaseExceptions, ReleaseState::kMaxGapCount));
-  return released;
+  // As ReleaseState::limit_gaps, but without a copy of the many thousand short intervals.
+  std::vector<EventInterval> longest(
+      std::clamp(long_count, kMinReleaseExceptions, ReleaseState::kMaxGapCount));
+  const auto is_longer = [](EventInterval left, EventInterval right) {
+    return std::pair(left.end - left.first, right.first) >
+           std::pair(right.end - right.first, left.first);
+  };
+  longest.erase(std::ranges::partial_sort_copy(decided_above, longest, is_longer).out,
+                longest.end());
+  std::ranges::sort(longest, {}, &EventInterval::first);
+  return create_release_state(decided_below, longest);
+}
+
+ReleaseState LedgerState::get_latest_release_state() const {
+  const size_t count = std::min(decided_above.size(), ReleaseState::kMaxGapCount);
+  return create_release_state(decided_below, std::span(decided_above).last(count));
 }
 
 bool LedgerState::is_down(SourceId source) const {
@@ -182,38 +207,31 @@ StorageState LedgerState::get_storage(uint16_t node) const {
 }
 
 void LedgerState::apply(const BlockOutcome& outcome) {
-  const auto incomplete = std::ranges::count_if(
-      outcome.kept, [](const KeptEvent& event) { return (event.flags & kEventIncomplete) != 0; });
-  counts.incomplete += incomplete;
-  counts.accepted += outcome.kept.size() - incomplete;
-  counts.rejected += outcome.event_count - outcome.kept.size();
+  counts.add_outcome(outcome);
   masked_rejected_count += count_masked_rejections(outcome);
-  counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
-  counts.payload_bytes += outcome.payload_bytes;
-  transfer_backlog.open_bytes +=
-      outcome.payload_bytes / std::max(outcome.event_count, 1U) * outcome.kept.size();
-  add_decided(std::array{outcome.get_events()});
+  transfer_backlog.open_bytes += estimate_kept_bytes(outcome);
+}
+
+void LedgerState::apply(const KeptEvents& kept) {
+  for_each_outcome(kept, [this](const BlockOutcome& outcome) { apply(outcome); });
 }
 
 void LedgerState::apply(const RejectedEvents& rejected) {
-  std::vector<EventInterval> intervals;
   for (const RejectedRange& range : rejected.unpack_ranges()) {
     const uint64_t event_count = range.events.end - range.events.first;
     counts.rejected += event_count;
     if (!rejected.masked_sources.empty()) masked_rejected_count += event_count;
     counts.reassigned += range.assignment_count > 1 ? event_count : 0;
-    intervals.push_back(range.events);
   }
   counts.payload_bytes += rejected.payload_bytes;
-  if (!intervals.empty()) add_decided(intervals);
 }
 
 void LedgerState::add_decided(std::span<const EventInterval> intervals) {
   add_intervals(decided_above, intervals);
-  while (!decided_above.empty() && decided_above.front().first <= decided_below) {
-    decided_below = std::max(decided_below, decided_above.front().end);
-    decided_above.erase(decided_above.begin());
-  }
+  auto next = decided_above.begin();
+  for (; next != decided_above.end() && next->first <= decided_below; ++next)
+    decided_below = std::max(decided_below, next->end);
+  decided_above.erase(decided_above.begin(), next);
 }
 
 void LedgerState::apply(const RunStart& start) {

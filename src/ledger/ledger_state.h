@@ -45,7 +45,8 @@ struct CommittedFilterChange {
 /// Everything that a manager needs to know of a ledger prefix. Its size does not depend on the
 /// length of the prefix; its encoding is the checkpoint in the outcome log.
 struct LedgerState {
-  uint16_t version = kLedgerVersion;
+  static constexpr bool kHasOwnVersion = true;
+  uint16_t version = kLedgerVersion;  ///< The cluster version: that of the next entry.
   LedgerPosition position;
   RunNumber run = 0;
   RunState state = RunState::kReady;
@@ -91,6 +92,7 @@ struct LedgerState {
   /// Up to two versions of each block since the last committed one; sorted by block.
   std::vector<ConditionsRecord> conditions;
   std::vector<NodeDisk> node_disks;  ///< All, in the order of their records.
+  NodeRestart restart;               ///< The latest.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -98,7 +100,7 @@ struct LedgerState {
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
                 latest_menu_generation, state_changes, earlier_followed_runs, filter_changes,
-                retired_storage_nodes, pending_prescales, conditions, node_disks)
+                retired_storage_nodes, pending_prescales, conditions, node_disks, restart)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -113,6 +115,9 @@ struct LedgerState {
   EventNumber skip_undecided_events(uint64_t count) const;
   /// Has the longest intervals of decided events.
   ReleaseState get_release_state() const;
+  /// Has the latest decided intervals instead of the longest. A readout remembers the earlier ones,
+  /// so successive states release any number of intervals.
+  ReleaseState get_latest_release_state() const;
   bool is_down(SourceId source) const;
   bool is_masked(SourceId source, EventNumber event) const;
   /// Returns the sources that are masked for `event`, sorted.
@@ -132,6 +137,7 @@ struct LedgerState {
   void add_decided(std::span<const EventInterval> intervals);
   void apply(const BlockOutcome& outcome);
   void apply(const RejectedEvents& rejected);
+  void apply(const KeptEvents& kept);
   void apply(const RawBatch& /*batch*/) {}
   void apply(const RunStart& start);
   void apply(const RunStateChange& change);
@@ -169,11 +175,15 @@ struct LedgerState {
   void apply(const PrescaleStart& start) { menus.apply(start); }
   void apply(const PathCounts& record) { menus.apply(record); }
   void apply(const UnknownTypeCount& /*record*/) {}
+  void apply(const EventTimings& /*timings*/) {}
   void apply(const ConditionsRecord& record);
   void apply(const NodeDisk& disk) { node_disks.push_back(disk); }
+  void apply(const VersionChange& change) { version = std::max(version, change.version); }
+  void apply(const NodeRestart& next) { restart = next; }
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }
 };
 
+Bytes encode_checkpoint(const LedgerState& state);
 /// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.
 std::optional<LedgerState> decode_checkpoint(ByteView checkpoint);
 

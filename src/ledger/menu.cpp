@@ -1,13 +1,16 @@
 #include "ledger/menu.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <isa-l/igzip_lib.h>
 
 #include <cmath>
 #include <memory>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/random.h"
+#include "base/varint.h"
 
 namespace talvik {
 namespace {
@@ -38,22 +41,6 @@ bool passes_prescale(double prescale, uint64_t hash) {
   return static_cast<double>(hash >> 11) * prescale < 0x1p53;
 }
 
-void append_varint(Bytes& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back((value & 0x7f) | 0x80);
-  output.push_back(value);
-}
-
-bool read_varint(ByteView& input, uint64_t& value) {
-  value = 0;
-  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const uint8_t byte = input.front();
-    input = input.subspan(1);
-    value |= uint64_t{byte & 0x7fU} << shift;
-    if (byte < 0x80) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 std::string format_digest(const LibraryDigest& digest) {
@@ -62,6 +49,24 @@ std::string format_digest(const LibraryDigest& digest) {
 
 uint64_t SelectionCode::compute_id(uint64_t generation) const {
   return compute_crc64(view_text(parameters), compute_crc64(digest, generation)) | 1;
+}
+
+std::vector<SourceId> MenuStream::list_sources(uint16_t source_count) const {
+  std::vector<SourceId> kept(sources ? 0 : source_count);
+  std::iota(kept.begin(), kept.end(), 0);
+  if (sources) {
+    std::ranges::copy_if(*sources, std::back_inserter(kept),
+                         [=](SourceId source) { return source < source_count; });
+  }
+  return kept;
+}
+
+bool MenuStream::keeps_product(std::string_view product_name) const {
+  if (!products) return true;
+  const std::string text(product_name);
+  return std::ranges::any_of(*products, [&](const std::string& pattern) {
+    return fnmatch(pattern.c_str(), text.c_str(), 0) == 0;
+  });
 }
 
 size_t RunMenu::get_version(EventNumber event) const {

@@ -1,5 +1,6 @@
 // A menu is everything that decides an event's verdict: the selection's library and parameters, and
-// its paths with their prescales. The ledger gives each event exactly one (docs/formats.md).
+// its paths with their prescales. The ledger gives each event exactly one
+// (docs/internals/formats.md).
 #pragma once
 
 #include "base/codec.h"
@@ -37,12 +38,42 @@ struct MenuPath {
   TALVIK_FIELDS(name, prescale, streams)
 };
 
-/// A stream that no MenuStream names keeps whole events.
+/// What a stream keeps of its events. A stream that no MenuStream names keeps them whole.
 struct MenuStream {
   std::string name;
-  /// The sorted sources that its transferred files keep beside the products. Unset means all.
-  std::optional<std::vector<SourceId>> sources;
-  TALVIK_FIELDS(name, sources)
+  std::optional<std::vector<SourceId>> sources;      ///< Sorted. Unset means all.
+  std::optional<std::vector<std::string>> products;  ///< Shell patterns. Unset means all.
+  /// The filter drops the rest, and not only the transfer. See ledger/reduction.h.
+  bool is_reduced = false;
+  uint8_t zstd_level = 0;  ///< Of its transferred files. 0 leaves them uncompressed.
+
+  std::vector<SourceId> list_sources(uint16_t source_count) const;
+  bool keeps_product(std::string_view product_name) const;
+
+  /// Bits of the byte after `name`. Before ledger version 6, there was only the first.
+  enum Flag : uint8_t {
+    kHasSources = 1,
+    kHasProducts = 2,
+    kIsReduced = 4,
+    kHasZstd = 8,
+    kAllFlags = 15
+  };
+  void visit_fields(auto&& write) const {
+    write(name,
+          static_cast<uint8_t>((sources ? kHasSources : 0) | (products ? kHasProducts : 0) |
+                               (is_reduced ? kIsReduced : 0) | (zstd_level > 0 ? kHasZstd : 0)));
+    if (sources) write(*sources);
+    if (products) write(*products);
+    if (zstd_level > 0) write(zstd_level);
+  }
+  bool visit_fields(auto&& read) {
+    uint8_t flags = 0;
+    if (!read(name, flags) || flags > kAllFlags) return false;
+    is_reduced = (flags & kIsReduced) != 0;
+    return ((flags & kHasSources) == 0 || read(sources.emplace())) &&
+           ((flags & kHasProducts) == 0 || read(products.emplace())) &&
+           ((flags & kHasZstd) == 0 || (read(zstd_level) && zstd_level > 0));
+  }
 };
 
 struct Menu {

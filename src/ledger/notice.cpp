@@ -9,7 +9,8 @@ std::string_view get_severity_name(Severity severity) {
 }
 
 std::string_view get_notice_kind_name(Notice::Kind kind) {
-  constexpr std::array<std::string_view, 4> kNames = {"alarm", "cleared", "leadership", "recovery"};
+  constexpr std::array<std::string_view, 5> kNames = {"alarm", "cleared", "leadership", "recovery",
+                                                      "deletion"};
   return kind < kNames.size() ? kNames[kind] : "unknown";
 }
 

@@ -15,6 +15,7 @@ struct Notice {
     kCleared,     ///< It ended.
     kLeadership,  ///< `node` became the active manager.
     kRecovery,    ///< The manager took the step `code` of a recovery, in the same entry.
+    kDeletion,    ///< A prune or retirement was confirmed only after its receipt had expired.
   };
   RunNumber run = 0;         ///< The current or last run when it was committed.
   int64_t unix_time_ns = 0;  ///< When a manager observed it, which may be long before the commit.

@@ -19,7 +19,7 @@ uint64_t count_masked_rejections(const BlockOutcome& outcome) {
     end_index = std::max(end_index, indices.end);
     rejected_count += end_index - first_index;
     for (; kept != outcome.kept.end() && kept->index < end_index; ++kept) {
-      if (kept->index >= first_index) --rejected_count;
+      if (kept->index >= first_index && !kept->is_reduced()) --rejected_count;
     }
   }
   return rejected_count;

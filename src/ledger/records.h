@@ -4,9 +4,11 @@
 
 #include <functional>
 
+#include "base/cluster_version.h"
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
 #include "ledger/destinations.h"
+#include "ledger/event_timings.h"
 #include "ledger/menu.h"
 #include "ledger/notice.h"
 #include "ledger/raw_batch.h"
@@ -20,11 +22,12 @@ namespace talvik {
 
 /// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, version 3
 /// those from RejectedEvents on, version 4 those from TriggerProgress on, version 5 those from
-/// LedgerIdentity on, and version 6 those after EventRecovery.
-inline constexpr uint16_t kLedgerVersion = 6;
+/// LedgerIdentity on, and version 6 those after EventRecovery. From 6 on it is the cluster version.
+/// A ledger is continued in this version, unless it has reached a later one.
+inline constexpr uint16_t kLedgerVersion = kOldestClusterVersion;
 
-constexpr bool is_known_ledger_version(uint16_t version) {
-  return version >= 1 && version <= kLedgerVersion;
+inline bool is_known_ledger_version(uint16_t version) {
+  return version >= 1 && version <= kNewestClusterVersion;
 }
 
 enum class RunState : uint8_t { kReady, kRunning, kPaused, kDraining, kStopped };
@@ -90,31 +93,43 @@ struct MissingRange {
   TALVIK_FIELDS(source, reason, first_index, count)
 };
 
+/// An event that is stored, whole or as a record.
 struct KeptEvent {
-  uint32_t index = 0;   ///< In the block.
-  uint16_t flags = 0;   ///< kEventIncomplete, kEventSelectionError.
-  uint64_t paths = 0;   ///< The mask of the paths that kept it, below kMaskPathCount.
-  PathList high_paths;  ///< The other ones.
+  uint32_t index = 0;        ///< In the block.
+  uint16_t flags = 0;        ///< kEventIncomplete, kEventSelectionError, kEventReduced.
+  uint64_t paths = 0;        ///< The mask of the paths that kept it, below kMaskPathCount.
+  PathList high_paths;       ///< The other ones.
+  uint32_t record_size = 0;  ///< With kEventReduced: its StoredEventHeader::size.
+  /// Only in a KeptEvents: the filter that has selected it, unless that is the batch's.
+  std::optional<uint16_t> filter;
 
   PathList get_paths() const { return join_paths(paths, high_paths); }
+  bool is_reduced() const { return (flags & kEventReduced) != 0; }
 
-  /// In the encoded flags only: `high_paths` is not empty, and follows `paths`.
+  /// In the encoded flags only: `high_paths` is not empty, and `filter` is set.
   static constexpr uint16_t kHasHighPaths = 0x8000;
+  static constexpr uint16_t kHasFilter = 0x4000;
   void visit_fields(auto&& write) const {
-    if (high_paths.empty()) return write(index, flags, paths);
-    write(index, static_cast<uint16_t>(flags | kHasHighPaths), paths, high_paths);
+    const int present = (high_paths.empty() ? 0 : kHasHighPaths) | (filter ? kHasFilter : 0);
+    write(index, static_cast<uint16_t>(flags | present), paths);
+    if (!high_paths.empty()) write(high_paths);
+    if (is_reduced()) write(record_size);
+    if (filter) write(*filter);
   }
   bool visit_fields(auto&& read) {
-    if (!read(index, flags, paths)) return false;
-    if ((flags & kHasHighPaths) == 0) return true;
-    flags ^= kHasHighPaths;
-    return read(high_paths) && !high_paths.empty() &&
-           is_valid_path_list(high_paths, kMaskPathCount, kMaxPathCount);
+    uint16_t all_flags = 0;
+    if (!read(index, all_flags, paths)) return false;
+    flags = all_flags & ~(kHasHighPaths | kHasFilter);
+    return ((all_flags & kHasHighPaths) == 0 ||
+            (read(high_paths) && !high_paths.empty() &&
+             is_valid_path_list(high_paths, kMaskPathCount, kMaxPathCount))) &&
+           (!is_reduced() || read(record_size)) &&
+           ((all_flags & kHasFilter) == 0 || read(filter.emplace()));
   }
 };
 
 /// The final outcome of consecutive events. An event that is not in `kept` is rejected. A kept
-/// event is incomplete if it has kEventIncomplete, and accepted otherwise.
+/// event is incomplete with kEventIncomplete, rejected with kEventReduced, and accepted otherwise.
 struct BlockOutcome {
   RunNumber run = 0;
   EventNumber first_event = 0;
@@ -126,11 +141,36 @@ struct BlockOutcome {
   std::array<uint16_t, 2> storage_nodes{};
   std::vector<KeptEvent> kept;  ///< Sorted by index.
   std::vector<MissingRange> missing;
+  /// Not encoded. Set in each part of a KeptEvents: the range from its first to its last event.
+  std::optional<EventInterval> batch_events;
   TALVIK_FIELDS(run, first_event, event_count, filter, assignment_count, payload_bytes, batch_id,
                 storage_nodes, kept, missing)
 
   EventInterval get_events() const { return {first_event, first_event + event_count}; }
+  EventInterval get_batch_events() const { return batch_events.value_or(get_events()); }
+  BatchKey get_batch_key() const { return {run, get_batch_events().first, batch_id}; }
 };
+
+/// The final outcome of selected events that share a batch, and are not consecutive or have several
+/// filters. It decides only the events in `batch.kept`, among them the first and the last one of
+/// `batch`. They lack the same masked sources, and no other.
+struct KeptEvents {
+  BlockOutcome batch;
+  TALVIK_FIELDS(batch)
+};
+
+/// Encodes `count`, and then `details` unless all are 0. The count's top bit says whether they
+/// follow, so the encoding equals that of the releases which had only the count.
+void write_count(auto&& write, uint64_t count, const auto&... details) {
+  if (((details == 0) && ...)) return write(count);
+  write(count | uint64_t{1} << 63, details...);
+}
+bool read_count(auto&& read, uint64_t& count, auto&... details) {
+  if (!read(count)) return false;
+  const bool has_details = count >> 63 != 0;
+  count &= UINT64_MAX >> 1;
+  return !has_details || read(details...);
+}
 
 struct OutcomeCounts {
   uint64_t accepted = 0;
@@ -138,8 +178,24 @@ struct OutcomeCounts {
   uint64_t incomplete = 0;
   uint64_t reassigned = 0;
   uint64_t payload_bytes = 0;
-  TALVIK_FIELDS(accepted, rejected, incomplete, reassigned, payload_bytes)
+  uint64_t reduced = 0;        ///< The part of `rejected` that has a record.
+  uint64_t reduced_bytes = 0;  ///< Of one copy of those records.
+
+  void add_outcome(const BlockOutcome& outcome);
+
+  void visit_fields(auto&& write) const {
+    write(accepted);
+    write_count(write, rejected, reduced, reduced_bytes);
+    write(incomplete, reassigned, payload_bytes);
+  }
+  bool visit_fields(auto&& read) {
+    return read(accepted) && read_count(read, rejected, reduced, reduced_bytes) &&
+           read(incomplete, reassigned, payload_bytes);
+  }
 };
+
+/// Estimates one copy of the kept events. Each whole one has `header_bytes` beside its payload.
+uint64_t estimate_kept_bytes(const BlockOutcome& outcome, uint64_t header_bytes = 0);
 
 /// The largest outcome that a filter reports; it splits a block whose outcome would be larger.
 inline constexpr size_t kMaxOutcomeSize = 384 << 10;
@@ -147,8 +203,13 @@ inline constexpr size_t kMaxOutcomeSize = 384 << 10;
 /// Returns an upper bound of the encoded size.
 size_t estimate_encoded_size(const BlockOutcome& outcome);
 /// Checks the ranges of all indices, and that exactly the events that miss a source are incomplete
-/// or, if every missing source is masked, rejected.
+/// or, if every missing source is masked, rejected, with or without a record.
 bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count);
+/// True if only a KeptEvents, and no BlockOutcome, can commit `batch`.
+bool has_several_parts(const BlockOutcome& batch);
+/// True if the indices of `kept` ascend from the first to the last event of the batch, and only
+/// masked sources are missing.
+bool is_well_formed(const KeptEvents& kept);
 
 /// Down and masked sources stay so in later runs until kUp or kUnmask.
 struct SourceChange {
@@ -263,26 +324,57 @@ struct NodeDisk {
   bool operator==(const NodeDisk&) const = default;
 };
 
+/// `talvik upgrade finalize`. All later entries, and the data that nodes store once they know of
+/// this one, have the cluster version `version`.
+struct VersionChange {
+  uint16_t version = 0;
+  TALVIK_FIELDS(version)
+};
+
+/// The state of a `talvik ctl restart`: at its start, after each step, and at its failure.
+struct NodeRestart {
+  uint64_t id = 0;                      ///< The sequence number of the command's entry.
+  std::vector<NodeId> remaining_nodes;  ///< Sorted. A readout process is named by its first source.
+  bool has_trial_readout = false;       ///< One readout process has been restarted.
+  std::string error;                    ///< Why it has ended before `remaining_nodes`.
+  TALVIK_FIELDS(id, remaining_nodes, has_trial_readout, error)
+
+  bool is_in_progress() const { return !remaining_nodes.empty() && error.empty(); }
+};
+
 /// The index of an alternative is its stored tag: add new ones at the end.
-using LedgerRecord = std::variant<
-    BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange, StorageChange,
-    Relocation, RunPrune, OperatorAction, FilterChange, TriggerReservation, TriggerRestart,
-    RejectedEvents, LuminosityBlockPrune, RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord,
-    PrescaleChange, PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
-    TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
-    StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge, UnknownTypeCount,
-    EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk, RawBatch>;
+using LedgerRecord =
+    std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
+                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
+                 TriggerReservation, TriggerRestart, RejectedEvents, LuminosityBlockPrune,
+                 RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord, PrescaleChange,
+                 PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
+                 TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
+                 EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
+                 UnknownTypeCount, EventRecovery, StorageRetirement, PrescaleRequest, NodeDisk,
+                 RawBatch, EventTimings, KeptEvents, VersionChange, NodeRestart>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the
 /// record's payload bytes in proportion to their event counts.
 void for_each_outcome(const RejectedEvents& rejected, const OutcomeFunction& function);
+/// Likewise for each range of consecutive events of one filter in `kept`, if it is well formed.
+void for_each_outcome(const KeptEvents& kept, const OutcomeFunction& function);
+/// Adds `part`, which is the next outcome of its batch in event order, to `batch`. The result
+/// describes the batch as far as its parts are known. `batch` is empty for the first part.
+void add_batch_part(BlockOutcome& batch, const BlockOutcome& part);
 /// Calls `function` with each outcome that `record` holds, if any.
 void for_each_outcome(const LedgerRecord& record, const OutcomeFunction& function);
 
+/// Returns the events of `run` that `records` decide, sorted by first event. A set of decided
+/// events takes them in one add_intervals, whose cost grows with the set's gaps.
+std::vector<EventInterval> list_decided_intervals(std::span<const LedgerRecord> records,
+                                                  RunNumber run);
+
 /// Returns the outcome that describes how `batch` is stored. It decides no event.
 BlockOutcome create_outcome(const RawBatch& batch);
-/// Calls `function` with the outcome of the batch that `record` commits, if any.
+/// Calls `function` with the description of the batch that `record` commits, if any. Its events
+/// outside `kept` need not be rejected.
 void for_each_batch(const LedgerRecord& record, const OutcomeFunction& function);
 
 /// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
@@ -294,6 +386,7 @@ struct LedgerPosition {
 };
 
 struct LedgerEntry {
+  static constexpr bool kHasOwnVersion = true;
   uint16_t version = kLedgerVersion;
   LedgerPosition previous;  ///< This entry's sequence number is `previous.sequence + 1`.
   uint64_t epoch = 0;

@@ -1,4 +1,4 @@
-// The compact ledger record of rejected events, which are 99 in 100 (docs/formats.md).
+// The compact ledger record of rejected events, which are 99 in 100 (docs/internals/formats.md).
 #pragma once
 
 #include "ledger/event_intervals.h"

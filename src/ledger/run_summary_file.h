@@ -1,5 +1,5 @@
 // The file in which a storage node keeps the RunIndex of each run before the last
-// (docs/formats.md). It saves reading the run's ledger files, and outlives them.
+// (docs/internals/formats.md). It saves reading the run's ledger files, and outlives them.
 #pragma once
 
 #include "ledger/ledger_index.h"

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <filesystem>
 #include <sstream>
 
@@ -13,11 +14,19 @@
 #include "base/system.h"
 
 namespace talvik {
+namespace {
+
+// No dependency starts with it: a file name has no '/', and a path starts with one.
+constexpr std::string_view kHistogramPrefix = "histograms/";
+
+}  // namespace
 
 // A NUL byte is the separator, because no part can contain one.
 std::string format_selection_version(const SelectionVersion& version) {
   std::string text = version.plugin_version;
   for (const std::string& dependency : version.dependencies) text += '\0' + dependency;
+  if (version.histogram_layout_id != 0)
+    text += '\0' + fmt::format("{}{:016x}", kHistogramPrefix, version.histogram_layout_id);
   return text;
 }
 
@@ -25,8 +34,14 @@ SelectionVersion parse_selection_version(const std::string& text) {
   std::istringstream input(text);
   SelectionVersion version;
   std::getline(input, version.plugin_version, '\0');
-  for (std::string dependency; std::getline(input, dependency, '\0');)
-    version.dependencies.push_back(dependency);
+  for (std::string part; std::getline(input, part, '\0');) {
+    if (part.starts_with(kHistogramPrefix)) {
+      std::from_chars(part.data() + kHistogramPrefix.size(), part.data() + part.size(),
+                      version.histogram_layout_id, 16);
+    } else {
+      version.dependencies.push_back(part);
+    }
+  }
   return version;
 }
 

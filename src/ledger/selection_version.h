@@ -1,4 +1,4 @@
-// The contents of the `version` of a Menu or SelectionDescription (docs/formats.md).
+// The contents of the `version` of a Menu or SelectionDescription (docs/internals/formats.md).
 #pragma once
 
 #include <cstdint>
@@ -13,11 +13,15 @@ struct SelectionVersion {
   /// One "FILE_NAME=IDENTITY" for each shared library that the plug-in has loaded, and one
   /// "PATH=CHECKSUM" for each of `selection.files`, whose paths are absolute; sorted.
   std::vector<std::string> dependencies;
+  uint64_t histogram_layout_id = 0;  ///< 0 if the plug-in books no histogram and no path times.
 };
 
-/// Without dependencies, it returns `version.plugin_version`.
+/// Without dependencies and histograms, it returns `version.plugin_version`.
 std::string format_selection_version(const SelectionVersion& version);
 SelectionVersion parse_selection_version(const std::string& text);
+inline bool has_histograms(const std::string& text) {
+  return parse_selection_version(text).histogram_layout_id != 0;
+}
 /// Returns the paths of `selection.files` that the version `text` records.
 std::vector<std::string> list_selection_files(const std::string& text);
 

@@ -77,10 +77,19 @@ void ClaimedDisk::claim_directory(const std::string& owner) {
   if (label_.disk_id == 0)
     label_ = {.owner = owner, .disk_id = draw_system_random() | 1, .is_adopted = true};
   write_if_possible(node_, [&] {
-    if (label_.ledger_version != kLedgerVersion) write_disk_label(directory, label_);
+    if (label_.ledger_version < kLedgerVersion) write_disk_label(directory, label_);
     stored_disk_id_ = label_.disk_id;
   });
   spdlog::info("{} has disk_id={:016x}", path_.string(), label_.disk_id);
+}
+
+void ClaimedDisk::raise_version(uint16_t version) try {
+  if (version <= std::max<uint32_t>(label_.ledger_version, kLedgerVersion)) return;
+  label_.ledger_version = version;
+  write_disk_label(get_open_path(), label_);
+} catch (const std::system_error& error) {
+  // The managers refuse an older build in any case.
+  spdlog::warn("cannot write cluster version {} to {}: {}", version, kDiskLabelName, error.what());
 }
 
 fs::path ClaimedDisk::get_open_path() const {

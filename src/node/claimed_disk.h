@@ -26,6 +26,8 @@ class ClaimedDisk {
   DiskReport create_report(std::string format_command) const;
   /// True if the configured path now leads to a directory with another disk id.
   bool has_other_disk() const;
+  /// Makes a build that lacks the cluster version `version` refuse the disk.
+  void raise_version(uint16_t version);
 
  private:
   void claim_directory(const std::string& owner);

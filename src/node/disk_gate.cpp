@@ -43,7 +43,16 @@ bool DiskGate::handle_message(const Frame& frame, Time now) {
     transport_.send(frame.peer, report_);
     return true;
   }
-  return role_ == nullptr || role_->handle_message(frame, now);
+  return role_ == nullptr || pass_message(frame, now);
+}
+
+bool DiskGate::pass_message(const Frame& frame, Time now) {
+  if (version_ < kNewestClusterVersion && on_version && frame.peer.role == Role::kManager) {
+    std::ignore = dispatch_message<ManagerStatus>(frame, [this](const ManagerStatus& status) {
+      if (status.cluster_version > version_) on_version(version_ = status.cluster_version);
+    });
+  }
+  return role_->handle_message(frame, now);
 }
 
 bool DiskGate::handle_result(NodeId manager, const DiskResult& result, Time now) {
@@ -51,7 +60,7 @@ bool DiskGate::handle_result(NodeId manager, const DiskResult& result, Time now)
   const auto status = withheld_statuses_.extract(manager);
   if (is_refused()) return true;
   accepting_managers_.insert(manager);
-  return !status || role_->handle_message({manager, ManagerStatus::kType, status.mapped()}, now);
+  return !status || pass_message({manager, ManagerStatus::kType, status.mapped()}, now);
 }
 
 }  // namespace talvik

@@ -19,6 +19,9 @@ class DiskGate final : public Node {
   DiskGate(Node* role, Transport& transport, DiskReport report,
            std::function<void(const std::string&)> on_result);
 
+  /// If set, it gets each higher cluster version before the role does.
+  std::function<void(uint16_t)> on_version;
+
   bool is_refused() const { return role_ == nullptr || (refusal_ && !refusal_->empty()); }
 
   void handle_connect(NodeId peer, Time now) override;
@@ -30,6 +33,7 @@ class DiskGate final : public Node {
 
  private:
   bool handle_result(NodeId manager, const DiskResult& result, Time now);
+  bool pass_message(const Frame& frame, Time now);
 
   Node* role_;
   Transport& transport_;
@@ -39,6 +43,7 @@ class DiskGate final : public Node {
   /// Each manager is asked, because a deposed one may not know that the disk has been replaced.
   std::set<NodeId> accepting_managers_;
   std::map<NodeId, Bytes> withheld_statuses_;
+  uint16_t version_ = kOldestClusterVersion;
 };
 
 }  // namespace talvik

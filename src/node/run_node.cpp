@@ -8,28 +8,29 @@
 
 #include <csignal>
 #include <cstring>
-#include <future>
+#include <fstream>
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/periodic_task.h"
-#include "base/shared_memory.h"
+#include "base/version.h"
 #include "config/load.h"
 #include "config/membership.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_monitor.h"
+#include "etcd/restart_client.h"
 #include "etcd/supervisor/etcd_supervisor.h"
 #include "node/claimed_disk.h"
 #include "node/disk_gate.h"
-#include "node/source_watcher.h"
+#include "node/readout_process.h"
 #include "offline/reader/node_files.h"
-#include "plugin/plugin_source.h"
 #include "plugin/selection/menu_setup.h"
+#include "plugin/selection/worker_process.h"
 #include "plugin/trigger/loader.h"
-#include "roles/aggregator/aggregator.h"
-#include "roles/aggregator/relay_transport.h"
+#include "roles/common/restart_gate.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
-#include "roles/readout/readout.h"
+#include "roles/storage/histograms/histogram_collector.h"
 #include "roles/storage/storage_node.h"
 #include "roles/trigger/trigger.h"
 #include "runtime/posix_disk.h"
@@ -54,13 +55,21 @@ void warn_on_failure(bool succeeded, std::string_view operation) {
   if (!succeeded) spdlog::warn("{} failed: {}", operation, std::strerror(errno));
 }
 
+uint64_t read_boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  check_system_call(!text.empty(), "read /proc/sys/kernel/random/boot_id");
+  return compute_crc64(view_text(text));
+}
+
 /// The resources that every role needs. Construct it before any thread starts.
 class NodeProcess {
  public:
-  NodeProcess(const Config& config, NodeId id, const NodePaths& paths)
+  NodeProcess(const Config& config, NodeId id, const NodePaths& paths, RestartResponder& responder)
       : config_(config),
         id_(id),
         paths_(paths),
+        responder_(responder),
         node_(config.nodes.at(id)),
         transport_(config, id, loop_) {
     sigset_t signals;
@@ -78,7 +87,7 @@ class NodeProcess {
   const Config& get_members() const { return reloaded_config_ ? *reloaded_config_ : config_; }
 
   /// Returns true if it has stopped because its path leads to another disk than the refused one.
-  bool run_on_disk(const ClaimedDisk& disk, const std::string& format_command) {
+  bool run_on_disk(ClaimedDisk& disk, const std::string& format_command) {
     disk_ = &disk;
     const Config config = disk.redirect_config(config_);
     disk_report_ = disk.create_report(format_command);
@@ -99,6 +108,7 @@ class NodeProcess {
     const auto device = load_trigger_device(config_);
     TriggerSettings settings = create_trigger_settings(config_);
     settings.ledger_id = read_ledger_id(disk_->get_open_path());
+    settings.boot_id = read_boot_id();
     Trigger trigger(settings, draw_system_random(), transport_, *queue, *device);
     loop_.add_poller([&](Time) {
       server.set_archive_state(trigger.is_foreign(), /*synced_sequence=*/0);
@@ -110,48 +120,32 @@ class NodeProcess {
   }
 
   void run_readout(SourceWrapper wrap_source) {
-    // The source may write to the memory until it is destroyed.
-    const auto memory = SharedMemory::create_memory("talvik-fragments", node_.buffer_size);
-    auto source = create_plugin_source(config_, id_.index);
-    if (wrap_source) source = wrap_source(std::move(source), config_, id_.index);
-    auto allocation = std::async(std::launch::async,
-                                 [&] { memory.populate(node_.buffer_size - node_.reserve_size); });
-    // Pages that a source has pinned could not become huge pages.
-    if (source->get_properties().registers_memory) allocation.get();
-    if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
-    Readout readout(ReadoutSettings(config_, id_.index), transport_, *source, memory.get_bytes());
-    loop_.set_coalescing_interval(config_.readout.coalescing_interval);
-    // A run that holds its trigger for this readout does not wait for the allocation. Otherwise the
-    // readout reports only after it, so that the next run meets no page fault.
-    loop_.add_poller([&](Time) {
-      if (allocation.valid() && ((readout.has_manager() && !readout.is_needed_by_run()) ||
-                                 allocation.wait_for(0s) == std::future_status::ready)) {
-        allocation.get();
-      }
-      return kNever;
-    });
-    std::optional<FileLock> run_lock;
-    if (!paths_.run_lock.empty()) {
-      run_lock.emplace(paths_.run_lock);
-      loop_.add_poller([&, is_locked = false](Time) mutable {
-        if (std::exchange(is_locked, readout.is_needed_by_run()) == readout.is_needed_by_run())
-          return kNever;
-        run_lock->set_mode(is_locked ? FileLock::Mode::kShared : FileLock::Mode::kUnlocked);
-        return kNever;
-      });
-    }
-    run_loop(readout, [&] { watch_source(loop_, source->get_properties().descriptor, readout); });
+    ReadoutProcess readouts(config_, id_, paths_, loop_, transport_, wrap_source);
+    readouts_ = &readouts;
+    run_loop(readouts.get_first_readout(), [&] { readouts.watch_sources(); });
   }
 
   void run_manager() {
     const auto log = create_etcd_log(config_, loop_);
     ManagerSettings settings(config_);
     settings.menu = load_menu_request(config_);
-    Manager manager(std::move(settings), id_.index, draw_system_random(), create_relay_if_enabled(),
-                    *log);
+    Manager manager(std::move(settings), id_.index, draw_system_random(), transport_, *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
     });
+    const auto post_report = [&](NodeId process, RestartReport report) {
+      loop_.post([&manager, process, report = std::move(report)](Time now) {
+        manager.handle_restart_report(process, report, now);
+      });
+    };
+    EtcdRestartClient etcd_client(config_, [&](uint16_t member, RestartReport report) {
+      post_report({Role::kEtcd, member}, std::move(report));
+    });
+    manager.set_restart_sender([&](NodeId process, const RestartRequest& request, Time now) {
+      process == id_ ? post_report(id_, gate_->answer_request(request, now))
+                     : etcd_client.send_request(process.index, request, now);
+    });
+    restart_hooks_.is_ready = [&] { return manager.is_ready(); };
     ControlServer server(config_, id_.index, loop_, manager);
     control_server_ = &server;
     set_selection_hash_ = [&](uint64_t hash) { manager.set_selection_hash(hash); };
@@ -161,7 +155,7 @@ class NodeProcess {
 
   void run_filter() {
     const auto selection = create_selection_pool(make_pool_settings(config_, id_.index), loop_);
-    Filter filter(config_, draw_system_random(), create_relay_if_enabled(), *selection);
+    Filter filter(config_, id_.index, draw_system_random(), transport_, *selection);
     set_selection_hash_ = [&](uint64_t hash) { selection->set_settings_hash(hash); };
     loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);
@@ -171,12 +165,13 @@ class NodeProcess {
     SampleBuffer samples(draw_system_random());
     DataServer server(disk_config, id_, &samples, /*awaits_disk_result=*/true);
     storage_server_ = &server;
-    const auto storage = create_storage_node(
-        config_, id_.index, draw_system_random(), transport_,
-        [this] { return create_disk_queue(disk_->get_open_path(), loop_); },
-        std::bind_front(&DataServer::set_archive_state, &server),
-        [&server] { return server.get_copy_progress(); });
-    SampleCollector collector(*storage, transport_, samples);
+    const auto create_queue = [this] { return create_disk_queue(disk_->get_open_path(), loop_); };
+    auto storage =
+        create_storage_node(config_, id_.index, draw_system_random(), transport_, create_queue,
+                            std::bind_front(&DataServer::set_archive_state, &server),
+                            [&server] { return server.get_copy_progress(); });
+    HistogramCollector histograms(std::move(storage), transport_, create_queue);
+    SampleCollector collector(histograms, transport_, samples);
     const std::jthread loss_reporter =
         start_periodic_task("committing pending losses", kPendingLossInterval, [this] {
           const std::filesystem::path directory = node_.data_directory.parent_path();
@@ -188,27 +183,17 @@ class NodeProcess {
     run_behind_gate(&collector, &server);
   }
 
-  void run_aggregator() {
-    Aggregator aggregator(config_.cluster.managers, transport_);
-    loop_.set_coalescing_interval(kControlCoalescingInterval);
-    run_loop(aggregator);
-  }
-
  private:
-  /// Returns the transport of a manager or filter.
-  Transport& create_relay_if_enabled() {
-    if (config_.cluster.aggregators == 0) return transport_;
-    RelaySettings settings{config_.cluster.aggregators, config_.manager.hedge_timeout,
-                           config_.cluster.filters};
-    if (id_.role == Role::kFilter)
-      settings.own_aggregator = get_aggregator(config_.cluster, id_.index).index;
-    return relay_.emplace(settings, draw_system_random(), transport_);
-  }
-
   void handle_signal(Time now) {
     signalfd_siginfo signal{};
     if (read(signals_.get(), &signal, sizeof signal) != sizeof signal) return;
-    signal.ssi_signo == SIGHUP ? reload_members(now) : loop_.stop();
+    if (signal.ssi_signo == SIGHUP) return reload_members(now);
+    responder_.refuse_restarts();
+    request_stop(now);
+  }
+
+  void request_stop(Time now) {
+    readouts_ != nullptr ? readouts_->request_exit(now) : loop_.stop();
   }
 
   void reload_members(Time now) {
@@ -221,6 +206,7 @@ class NodeProcess {
     }
     if (control_server_ != nullptr) control_server_->set_members(*next);
     if (storage_server_ != nullptr) storage_server_->set_members(*next);
+    if (readouts_ != nullptr) readouts_->set_members(*next);
     transport_.set_members(*next);
     if (set_selection_hash_) set_selection_hash_(make_menu_request(*next).compute_settings_hash());
     role_->handle_membership(get_membership(*next), now);
@@ -236,6 +222,7 @@ class NodeProcess {
       if (!refusal.empty()) spdlog::error("{}", refusal);
       server->set_disk_refusal(refusal);
     });
+    gate.on_version = std::bind_front(&ClaimedDisk::raise_version, disk_);
     run_loop(gate, [&] {
       loop_.add_poller([&, poll_time = Time()](Time now) mutable {
         if (!gate.is_refused()) return kNever;
@@ -252,26 +239,31 @@ class NodeProcess {
       Node& node, const std::function<void()>& add_pollers = [] {}) {
     role_ = &node;
     spdlog::info("started");
-    if (relay_) relay_->attach(node);
-    transport_.attach(relay_ ? *relay_ : node);
+    transport_.attach(gate_.emplace(node, transport_, responder_, restart_hooks_));
     add_pollers();
+    // They use the memory of `node`.
+    const std::unique_ptr<PayloadThreads, decltype([](auto* threads) { threads->stop_threads(); })>
+        payload_threads(&transport_.get_payload_threads());
     loop_.run();
   }
 
   const Config& config_;
   NodeId id_;
   const NodePaths& paths_;
+  RestartResponder& responder_;
   const NodeConfig& node_;
   EventLoop loop_;
   TcpTransport transport_;
-  std::optional<RelayTransport> relay_;
   FileDescriptor signals_;
   Node* role_ = nullptr;
+  RestartGate::Process restart_hooks_{std::bind_front(&NodeProcess::request_stop, this)};
+  std::optional<RestartGate> gate_;
+  ReadoutProcess* readouts_ = nullptr;
   ControlServer* control_server_ = nullptr;
   DataServer* storage_server_ = nullptr;
   std::function<void(uint64_t)> set_selection_hash_;
   std::unique_ptr<const Config> reloaded_config_;
-  const ClaimedDisk* disk_ = nullptr;
+  ClaimedDisk* disk_ = nullptr;
   DiskReport disk_report_;
   bool has_other_disk_ = false;
 };
@@ -286,21 +278,21 @@ void wait_for_address(const std::string& host) {
 
 /// Runs a node that has a disk. While its directory is not formatted or is refused, it starts again
 /// as soon as the path leads to another disk.
-void run_disk_node(Config config, NodeId id, const NodePaths& paths) {
+void run_disk_node(Config config, NodeId id, const NodePaths& paths, RestartResponder& responder) {
   format_new_local_cluster(config);
   const std::string format_command = fmt::format("talvik format {} --config {}", format_node_id(id),
                                                  absolute(paths.config_file).string());
   for (bool has_other_disk = true; has_other_disk;) {
-    const ClaimedDisk disk(config, id);
+    ClaimedDisk disk(config, id);
     if (id.role == Role::kEtcd) {
       const DiskLabel& label = disk.get_label();
       has_other_disk = run_etcd_supervisor(
           disk.redirect_config(config), id.index,
           {.id = label.disk_id, .is_adopted = label.is_adopted, .format_command = format_command},
-          [&] { return disk.has_other_disk(); });
+          responder, [&] { return disk.has_other_disk(); });
     } else {
       const Config initial_config = config;
-      NodeProcess process(initial_config, id, paths);
+      NodeProcess process(initial_config, id, paths, responder);
       has_other_disk = process.run_on_disk(disk, format_command);
       config = process.get_members();
     }
@@ -316,10 +308,28 @@ void raise_file_limit() {
 
 }  // namespace
 
-int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrapper wrap_source) {
+void check_node(const Config& config, NodeId id, uint16_t cluster_version) {
+  if (const Build build = get_own_build(); !build.supports(cluster_version)) {
+    throw InputError(fmt::format("it is {}, but the cluster has version {}{}",
+                                 describe_build(build), cluster_version,
+                                 cluster_version > build.newest_version
+                                     ? "; a finalized upgrade has no rollback"
+                                     : "; upgrade to each release in turn, and finalize it"));
+  }
   if (!config.nodes.contains(id)) {
     throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
   }
+  if (const NodeId process = get_process_node(config, id); process != id) {
+    throw InputError(fmt::format("{} runs in the process of {}, because of sources_per_process",
+                                 format_node_id(id), format_node_id(process)));
+  }
+  if (id.role != Role::kEtcd) check_secret(config);
+  if (id.role == Role::kFilter || id.role == Role::kManager) open_worker_program();
+}
+
+void run_node(const Config& config, NodeId id, const NodePaths& paths, RestartResponder& responder,
+              SourceWrapper wrap_source) {
+  check_node(config, id, kNewestClusterVersion);
   raise_file_limit();
   // A reload during start-up stays pending, and one for an etcd member has no effect.
   sigset_t hangup;
@@ -330,16 +340,11 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrap
   // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.
   check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");
   wait_for_address(config.nodes.at(id).endpoint.host);
-  if (has_disk(id)) {
-    run_disk_node(config, id, paths);
-    return 0;
-  }
-  NodeProcess process(config, id, paths);
+  if (has_disk(id)) return run_disk_node(config, id, paths, responder);
+  NodeProcess process(config, id, paths, responder);
   if (id.role == Role::kReadout) process.run_readout(wrap_source);
   if (id.role == Role::kManager) process.run_manager();
   if (id.role == Role::kFilter) process.run_filter();
-  if (id.role == Role::kAggregator) process.run_aggregator();
-  return 0;
 }
 
 }  // namespace talvik

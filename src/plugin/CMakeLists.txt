@@ -1,6 +1,7 @@
 # What the selection worker shares with the other programs.
 set(shared_sources
-  plugin_library.cpp selection/selector.cpp selection/task_queue.cpp selection/worker_protocol.cpp)
+  plugin_library.cpp selection/event_output.cpp selection/histogram_registry.cpp
+  selection/selector.cpp selection/task_queue.cpp selection/worker_protocol.cpp)
 list(TRANSFORM shared_sources PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 add_library(talvik_selector STATIC ${shared_sources})
 target_link_libraries(talvik_selector PUBLIC talvik_plugin_interface ${CMAKE_DL_LIBS})
@@ -10,7 +11,8 @@ file(GLOB plugin_sources CONFIGURE_DEPENDS *.cpp selection/*.cpp)
 list(REMOVE_ITEM plugin_sources ${shared_sources})
 set_property(TARGET talvik_plugin PROPERTY SOURCES ${plugin_sources})
 target_link_libraries(talvik_plugin PRIVATE OpenSSL::Crypto)
-add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_selection)
+add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_selection
+  python_selection)
 
 # A program of its own, without the shared libraries of `talvik` (journal/selection-pool.md).
 file(GLOB worker_sources CONFIGURE_DEPENDS worker/*.cpp)

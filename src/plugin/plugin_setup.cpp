@@ -13,7 +13,7 @@ bool uses_synthetic_source(const Config& config) {
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     if (!get_source_plugin(config.fragments, source).library.empty()) return false;
   }
-  return true;
+  return !config.playback;
 }
 
 bool uses_builtin_selection(const Config& config) { return config.selection.plugin.empty(); }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/trigger_types.h"
+#include "plugin/playback_source.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_table.h"
 
@@ -133,6 +134,7 @@ class Abi2Source final : public FragmentSource {
 }  // namespace
 
 std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, SourceId source) {
+  if (config.playback) return create_playback_source(config, source);
   const SourceTable table = open_table(get_source_library_path(config, source));
   const std::string parameters = make_source_parameters(config, source);
   const uint32_t max_payload_size = get_payload_limit(config, source);

@@ -22,6 +22,16 @@ int get_timeout_ms(Time deadline, Time now) {
   return static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, 60'000));
 }
 
+// Inputs that arrive during a batch wait for half of it, and a long batch delays more of them, so
+// it counts once for each millisecond.
+void add_batch(LoopTimes& times, Duration busy_time, Duration delay) {
+  times.busy_time += busy_time;
+  const Duration length = std::min(busy_time, kMaxQueueDelay);
+  const int64_t weight = length / 1ms + 1;
+  times.queue_delay += weight * std::clamp(delay, length / 2, kMaxQueueDelay);
+  times.batch_count += weight;
+}
+
 }  // namespace
 
 EventLoop::EventLoop()
@@ -88,7 +98,7 @@ void EventLoop::run_pollers() {
 LoopTimes EventLoop::get_times() const {
   const std::lock_guard lock(times_mutex_);
   LoopTimes times = times_;
-  if (busy_start_time_ != kNever) times.busy_time += get_monotonic_time() - busy_start_time_;
+  if (busy_start_time_ != kNever) add_batch(times, get_monotonic_time() - busy_start_time_, 0ns);
   timespec cpu_time{};
   if (cpu_clock_ && clock_gettime(*cpu_clock_, &cpu_time) == 0)
     times.cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec);
@@ -110,14 +120,7 @@ void EventLoop::begin_batch(Time idle_start_time, Time now) {
 
 void EventLoop::end_batch(Time now) {
   const std::lock_guard lock(times_mutex_);
-  const Duration busy_time = now - std::exchange(busy_start_time_, kNever);
-  times_.busy_time += busy_time;
-  // Inputs that arrive during a batch wait for half of it, and a long batch delays more of them, so
-  // it counts once for each millisecond.
-  const Duration length = std::min(busy_time, kMaxQueueDelay);
-  const int64_t weight = length / 1ms + 1;
-  times_.queue_delay += weight * std::clamp(batch_delay_, length / 2, kMaxQueueDelay);
-  times_.batch_count += weight;
+  add_batch(times_, now - std::exchange(busy_start_time_, kNever), batch_delay_);
 }
 
 void EventLoop::run() {

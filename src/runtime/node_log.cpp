@@ -278,6 +278,11 @@ void start_node_log(const std::string& node_name, const std::filesystem::path& p
   flush_on_exit_and_crash();
 }
 
+void flush_node_log() {
+  std::fflush(stdout);
+  if (node_log != nullptr) node_log->wait_until_written();
+}
+
 void report_fatal_error(const std::string& message) {
   if (node_log != nullptr && node_log->is_running()) return node_log->log_fatal_error(message);
   std::fputs(fmt::format("talvik: {}\n", message).c_str(), stderr);

@@ -16,6 +16,9 @@ namespace talvik {
 /// Call it once. Throws InputError if `path` cannot be opened.
 void start_node_log(const std::string& node_name, const std::filesystem::path& path);
 
+/// Waits up to 0.5 s until the queue is written. Call it before an exec.
+void flush_node_log();
+
 /// Reports why the process ends: in the node's log, outside the budgets, or else on stderr.
 void report_fatal_error(const std::string& message);
 

@@ -29,8 +29,7 @@ std::string format_process(const ProcessIdentity& process) {
 
 Admission::Admission(const Config& config, NodeId self)
     : config_(config), self_(self), members_(&config.nodes) {
-  NodeProfile profile{fmt::format("{} (commit {})", get_version(), get_commit()),
-                      create_process_identity()};
+  NodeProfile profile{get_own_build(), create_process_identity()};
   if (const auto own = config.nodes.find(self);
       own != config.nodes.end() && self.role != Role::kFilter) {
     profile.address = fmt::format("{}:{}", own->second.endpoint.host, own->second.endpoint.port);
@@ -41,10 +40,25 @@ Admission::Admission(const Config& config, NodeId self)
   }
 }
 
+void Admission::require_version(uint16_t version) {
+  for (NodeProfile& profile : profiles_)
+    profile.build.oldest_version = std::max(profile.build.oldest_version, version);
+}
+
+std::string Admission::find_version_conflict(NodeId peer, const Build& build) const {
+  const Build& own = get_profile(peer.role).build;
+  const uint16_t version = std::min(own.newest_version, build.newest_version);
+  if (own.supports(version) && build.supports(version)) return {};
+  return fmt::format("{} has {:.400}, but {} has {}", format_node_id(peer), describe_build(build),
+                     format_node_id(self_), describe_build(own));
+}
+
 bool Admission::is_possible_dialer(NodeId peer) const {
   const bool can_be_added = (peer.role == Role::kFilter && peer.index < kMaxFilters) ||
                             (peer.role == Role::kStorage && peer.index <= UINT8_MAX);
-  return (can_be_added || members_->contains(peer)) && should_dial(peer, self_);
+  const bool is_in_pool =
+      peer.role == Role::kFilter && self_.role == Role::kFilter && peer.index > self_.index;
+  return (can_be_added || members_->contains(peer)) && (should_dial(peer, self_) || is_in_pool);
 }
 
 std::string Admission::admit_peer(NodeId peer, const NodeProfile& profile, bool is_connected) {
@@ -68,9 +82,15 @@ std::string Admission::find_disagreement(NodeId peer, const NodeProfile& profile
                        format_node_id(self_), own_text);
   };
   const NodeProfile& own = get_profile(peer.role);
-  if (profile.build != own.build) return describe("build " + profile.build, own.build);
-  if (profile.settings != own.settings) {
-    std::vector<SettingDifference> differences = compare_settings(profile.settings, own.settings);
+  if (std::string reason = find_version_conflict(peer, profile.build); !reason.empty())
+    return reason;
+  std::vector<SettingDifference> differences;
+  if (profile.settings != own.settings)
+    differences = compare_settings(profile.settings, own.settings);
+  // One of two releases may lack a key.
+  if (profile.build.newest_version != own.build.newest_version)
+    std::erase_if(differences, std::mem_fn(&SettingDifference::is_one_sided));
+  if (!differences.empty()) {
     differences.resize(std::min(differences.size(), kMaxListedDifferences));
     std::vector<std::string> peer_values;
     std::vector<std::string> own_values;

@@ -18,7 +18,7 @@ struct ProcessIdentity {
 
 /// What a dialer states about itself in the handshake.
 struct NodeProfile {
-  std::string build;
+  Build build;  ///< A manager leaves out the versions below that of its ledger.
   ProcessIdentity process;
   std::string address;  ///< "HOST:PORT", or empty for a node that does not listen.
   std::vector<SharedSetting> settings;
@@ -38,6 +38,11 @@ class Admission {
   /// Replaces the nodes of the constructor's `config`. `nodes` must stay valid until the next call.
   void set_members(const std::map<NodeId, NodeConfig>& nodes) { members_ = &nodes; }
   const std::map<NodeId, NodeConfig>& get_members() const { return *members_; }
+
+  /// See Transport::require_version.
+  void require_version(uint16_t version);
+  /// Returns why this node has no cluster version in common with the `build` of `peer`, or "".
+  std::string find_version_conflict(NodeId peer, const Build& build) const;
 
   /// True if `peer` could dial this node, now or after a reload.
   bool is_possible_dialer(NodeId peer) const;

@@ -3,24 +3,19 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 
 namespace talvik {
 namespace {
 
-constexpr size_t kMaxDiscardSize = size_t{1} << 20;
-
-bool has_failed(ssize_t receive_result) {
-  return receive_result == 0 || (receive_result < 0 && errno != EAGAIN);
-}
+constexpr int kMaxPartsPerRead = 16;
 
 }  // namespace
 
 FrameReader::Result FrameReader::read_frames(FrameHandler& handler, MutableByteView scratch) {
-  if (payload_remaining_ > 0) return read_payload(handler);
+  if (is_in_payload_) return read_payload(handler);
   const ssize_t size = recv(socket_, scratch.data(), scratch.size(), 0);
-  if (has_failed(size)) return kClosed;
+  if (size == 0 || (size < 0 && errno != EAGAIN)) return kClosed;
   ByteView input = scratch.first(std::max<ssize_t>(size, 0));
   const bool was_partial = !partial_.empty();
   if (was_partial) {
@@ -35,7 +30,7 @@ FrameReader::Result FrameReader::read_frames(FrameHandler& handler, MutableByteV
   } else {
     partial_.assign(input.begin(), input.end());
   }
-  return result == kOpen && payload_remaining_ > 0 ? read_payload(handler) : result;
+  return result == kOpen && is_in_payload_ ? read_payload(handler) : result;
 }
 
 // Leaves in `input` what partial_ must keep.
@@ -47,17 +42,16 @@ FrameReader::Result FrameReader::parse_frames(FrameHandler& handler, ByteView& i
     }
     const ByteView body = input.subspan(sizeof header_, header_.body_size);
     ByteView rest = input.subspan(sizeof header_ + body.size());
+    payload_ = {};
     if (header_.payload_size > 0) {
       const PayloadTarget target = handler.get_payload_target(header_, body);
       if (target.action == PayloadTarget::kReject) return kMalformed;
       if (target.action == PayloadTarget::kDefer) return kDeferred;
       if (handler.is_closing()) break;
       const size_t size = std::min<size_t>(rest.size(), header_.payload_size);
-      payload_cursor_ = target.action == PayloadTarget::kReceive
-                            ? std::copy_n(rest.data(), size, target.buffer)
-                            : nullptr;
-      payload_remaining_ = header_.payload_size - size;
-      if (payload_remaining_ > 0) {
+      payload_ = PayloadReader(target, header_.payload_size, rest.first(size));
+      is_in_payload_ = size < header_.payload_size;
+      if (is_in_payload_) {
         input = body;
         return kOpen;
       }
@@ -70,17 +64,13 @@ FrameReader::Result FrameReader::parse_frames(FrameHandler& handler, ByteView& i
 }
 
 FrameReader::Result FrameReader::read_payload(FrameHandler& handler) {
-  // On a TCP socket, MSG_TRUNC discards the bytes without writing to the buffer, so all threads
-  // share it. AddressSanitizer still requires a buffer of the length that recv is given.
-  static std::array<uint8_t, kMaxDiscardSize> discard_buffer;
-  const ssize_t size = payload_cursor_ != nullptr
-                           ? recv(socket_, payload_cursor_, payload_remaining_, 0)
-                           : recv(socket_, discard_buffer.data(),
-                                  std::min(payload_remaining_, kMaxDiscardSize), MSG_TRUNC);
-  if (size <= 0) return has_failed(size) ? kClosed : kOpen;
-  if (payload_cursor_ != nullptr) payload_cursor_ += size;
-  payload_remaining_ -= size;
-  if (payload_remaining_ > 0) return kOpen;
+  if (handler.delegate_payload(payload_)) return kDeferred;
+  SocketProgress progress = SocketProgress::kReady;
+  for (int count = 0; count < kMaxPartsPerRead && progress == SocketProgress::kReady; ++count)
+    progress = payload_.read_part(socket_);
+  if (progress == SocketProgress::kFailed) return kClosed;
+  if (progress != SocketProgress::kComplete) return kOpen;
+  is_in_payload_ = false;
   const bool is_valid = handler.handle_frame(header_, partial_);
   partial_.clear();
   return is_valid ? kOpen : kMalformed;

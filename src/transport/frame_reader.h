@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transport/payload_reader.h"
 #include "wire/frame_header.h"
 
 namespace talvik {
@@ -12,6 +13,9 @@ class FrameHandler {
   /// After this returns true, the reader calls nothing and writes to no payload buffer.
   virtual bool is_closing() const = 0;
   virtual PayloadTarget get_payload_target(const FrameHeader& header, ByteView body) = 0;
+  /// Returns true if the handler has another thread continue `payload`. It then must not call
+  /// FrameReader::read_frames until that thread has stopped.
+  virtual bool delegate_payload(PayloadReader& /*payload*/) { return false; }
   virtual bool handle_frame(const FrameHeader& header, ByteView body) = 0;
 };
 
@@ -29,7 +33,9 @@ class FrameReader {
 
   /// The wire version in the last header.
   uint16_t get_version() const { return header_.version; }
-  bool is_in_payload() const { return payload_remaining_ > 0; }
+  bool is_in_payload() const { return is_in_payload_; }
+  /// Of the frame that is being delivered; see Frame::verified_size.
+  size_t get_verified_size() const { return payload_.get_verified_size(); }
 
  private:
   Result parse_frames(FrameHandler& handler, ByteView& input);
@@ -38,8 +44,8 @@ class FrameReader {
   int socket_;
   Bytes partial_;  // The start of the next frame; or, during a payload, the body of its frame.
   FrameHeader header_;
-  uint8_t* payload_cursor_ = nullptr;  // Null while a payload is discarded.
-  size_t payload_remaining_ = 0;
+  PayloadReader payload_;
+  bool is_in_payload_ = false;
 };
 
 }  // namespace talvik

@@ -31,13 +31,34 @@ bool Handshake::handle_hello(ByteView body, Bytes& reply, Time now) {
     own_.refusal = is_dialer_ ? hello->refusal
                               : admission_.admit_peer(peer, hello->profile,
                                                       is_connected_ && is_connected_(peer));
+    peer_build_ = hello->profile.build;
+    // The dialer may have learned of a finalized upgrade since it made its profile.
+    if (own_.refusal.empty()) own_.refusal = admission_.find_version_conflict(peer, peer_build_);
     state_ = own_.refusal.empty() ? State::kComplete : State::kRefused;
     if (is_refused()) admission_.record_refusal(peer, own_.refusal, now);
     if (is_dialer_) return true;
+    own_.profile.build = admission_.get_profile(peer.role).build;
   }
   own_.proof = compute_proof(own_, hello->nonce);
   reply = encode(own_);
   return true;
+}
+
+// The Hello of every release begins with the cluster name and the sender.
+void Handshake::refuse_wire_version(uint16_t wire_version, ByteView body, Time now) {
+  NodeId peer = own_.receiver;
+  std::string cluster_name;
+  if (Decoder decoder(body);
+      !is_dialer_ && !(decoder.read(cluster_name) && cluster_name == own_.cluster_name &&
+                       decoder.read(peer) && admission_.is_possible_dialer(peer))) {
+    return;
+  }
+  admission_.record_refusal(
+      peer,
+      fmt::format("{} has a build of wire version {}, but {} has {}", format_node_id(peer),
+                  wire_version, format_node_id(own_.sender),
+                  describe_build(admission_.get_profile(peer.role).build)),
+      now);
 }
 
 bool Handshake::check_sender(const Hello& hello, Time now) {

@@ -19,7 +19,7 @@ struct Hello {
   /// HMAC-SHA256, keyed by the cluster secret, of this message without its proof followed by the
   /// peer's nonce. Empty in the first message, and in a cluster without a secret.
   Bytes proof;
-  NodeProfile profile;  ///< Of the dialer.
+  NodeProfile profile;  ///< Of the dialer. The last message has only the build of the listener.
   std::string refusal;  ///< In the last message. Empty means that the dialer is admitted.
   TALVIK_FIELDS(cluster_name, sender, receiver, nonce, proof, profile, refusal)
 };
@@ -35,10 +35,14 @@ class Handshake {
   Bytes create_greeting() const;
   /// Returns false if `body` is not the expected message. Sets `reply` if one is to be sent.
   [[nodiscard]] bool handle_hello(ByteView body, Bytes& reply, Time now);
+  /// Records the refusal of a peer whose Hello has another `wire_version`, if it names itself.
+  void refuse_wire_version(uint16_t wire_version, ByteView body, Time now);
   bool is_complete() const { return state_ == State::kComplete; }
   /// After a refusal the dialer closes the connection.
   bool is_refused() const { return state_ == State::kRefused; }
   NodeId get_peer() const { return own_.receiver; }
+  /// Requires is_complete.
+  const Build& get_peer_build() const { return peer_build_; }
 
  private:
   enum class State : uint8_t { kInitial, kProofSent, kComplete, kRefused };
@@ -51,6 +55,7 @@ class Handshake {
   bool is_dialer_;
   State state_ = State::kInitial;
   Hello own_;
+  Build peer_build_;
 };
 
 }  // namespace talvik

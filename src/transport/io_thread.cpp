@@ -50,7 +50,7 @@ class IoThread::Connection final : public FrameHandler {
     const size_t queued_size = writer_.get_queued_size();
     if (queue_limit_.is_exceeded(queued_size, owner_.max_queued_size_, now))
       end(FrameReader::kSendQueueFull);
-    if (!has_ended_ && !writer_.write_frame(type, body, {})) end(FrameReader::kClosed);
+    if (!has_ended_) writer_.write_frame(type, body);
     return queued_size == 0;
   }
 

@@ -6,6 +6,9 @@
 
 namespace talvik {
 
+/// The SendQueueLimit of a connection that carries no batches.
+inline constexpr size_t kMaxQueuedSize = 64 << 20;
+
 /// Detects a peer that keeps reading more slowly than this node sends. A burst of any size passes
 /// while it drains: a sender repeats its state on each connection, so it would never get through.
 class SendQueueLimit {

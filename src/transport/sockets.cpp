@@ -67,6 +67,14 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) 
   return listener;
 }
 
+uint16_t read_local_port(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  check_system_call(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0,
+                    "getsockname");
+  return ntohs(address.sin_port);
+}
+
 FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
                                 const TcpConfig& config) {
   FileDescriptor connection = open_socket(config);

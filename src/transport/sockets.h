@@ -14,6 +14,7 @@ sockaddr_in resolve_endpoint(const Endpoint& endpoint);
 
 /// Throws InputError if the address cannot be bound.
 FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config);
+uint16_t read_local_port(int socket);
 
 /// Starts a connection from the host of `local`. Returns an empty descriptor if it fails at once.
 FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,

@@ -12,6 +12,7 @@
 #include "transport/link_meter.h"
 #include "transport/listener_probe.h"
 #include "transport/operation_timer.h"
+#include "transport/payload_threads.h"
 #include "transport/sockets.h"
 #include "wire/load_meter.h"
 
@@ -37,7 +38,10 @@ class TcpTransport final : public Transport {
   /// valid until the next call. A filter does not dial a retired storage node again.
   void set_members(const Config& members);
 
-  /// Lets send_frame_by_reference avoid the copy of large payloads that lie in `memory`.
+  /// Call PayloadThreads::stop_threads before the node or its memory is destroyed.
+  PayloadThreads& get_payload_threads() { return payload_threads_; }
+
+  /// Lets send_frame_by_reference avoid the copy of payloads that lie in `memory`.
   void enable_zero_copy(const SharedMemory& memory) { zero_copy_memory_ = &memory; }
 
   void send_frame(NodeId peer, MessageType type, ByteView body,
@@ -63,10 +67,14 @@ class TcpTransport final : public Transport {
   std::optional<Duration> get_network_round_trip(NodeId peer) const override;
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override;
+  std::optional<ListenAddress> get_listen_address() const override { return listen_address_; }
+  void set_dialed_filters(std::span<const FilterAddress> filters) override;
   Duration get_message_cost() const override;
   std::vector<RefusedPeer> list_refused_peers(Time now) const override {
     return admission_.list_refusals(now);
   }
+  const Build* find_build(NodeId node) const override;
+  void require_version(uint16_t version) override;
 
  private:
   class Connection;
@@ -75,8 +83,11 @@ class TcpTransport final : public Transport {
     // The unanswered dials. A retry replaces only the latest, so a slow path still connects.
     Connection* first_dial = nullptr;
     Connection* latest_dial = nullptr;
-    std::optional<Duration> round_trip;  // To a readout; read again with each keepalive.
-    Time message_time;                   // Of the last message received.
+    std::optional<Duration> round_trip;        // To a readout; read again with each keepalive.
+    std::optional<ListenAddress> address;      // Of a filter that this one dials, or has dialed.
+    bool is_listed = false;                    // By the latest set_dialed_filters.
+    Time message_time;                         // Of the last message received.
+    uint16_t version = kNewestClusterVersion;  // Of the messages on the latest connection.
   };
 
   size_t count_nodes(Role role) const { return peers_.at(static_cast<size_t>(role)).size(); }
@@ -87,7 +98,7 @@ class TcpTransport final : public Transport {
   void start_io_thread();
   void open_datagram_socket();
   bool has_datagrams(NodeId peer) const;
-  void handle_datagram(const Frame& frame, ByteView payload, Time now);
+  void handle_datagram(Frame frame, ByteView payload, Time now);
   Time poll(Time now);
   void accept_connections(Time now);
   DialQueue& get_dial_queue(Role role) { return dial_queues_.at(static_cast<size_t>(role)); }
@@ -95,6 +106,7 @@ class TcpTransport final : public Transport {
   void check_manager_connections();
   Time dial_due_peers(Time now);
   void dial_peer(NodeId peer, Time now);
+  std::optional<sockaddr_in> find_address(NodeId peer, Time now);
   Connection* add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
   void expire_handshakes(Time now);
   void flush_connections();
@@ -104,16 +116,19 @@ class TcpTransport final : public Transport {
   NodeId self_;
   EventLoop& loop_;
   Admission admission_{config_, self_};
+  const Build build_ = admission_.get_profile(self_.role).build;
   Node* node_ = nullptr;
   sockaddr_in local_address_;
   mutable LinkMeter link_meter_{find_interface_directory(local_address_.sin_addr)};
   HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
+  std::optional<ListenAddress> listen_address_;
   std::optional<DatagramSessions> datagrams_;
   bool is_udp_port_unavailable_ = false;
   std::array<std::vector<Peer>, kRoleCount> peers_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;  // They outlive the connections.
   OperationTimer operation_timer_;                     // For a manager without I/O threads.
+  PayloadThreads payload_threads_{loop_};              // They outlive the connections too.
   uint32_t last_serial_ = 0;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
   std::vector<DialQueue> dial_queues_;                                // By the role of the peers.

@@ -48,6 +48,11 @@ const std::vector<CommandSpec>& get_command_specs() {
       {Command::kRecordTransfer, "record_transfer", "", RunScope::kStopped},
       {Command::kApply, "apply", "Give the next run an edit of [selection], or of the selection's files",
        RunScope::kCluster},
+      {Command::kRestart, "restart", "Restart nodes with the installed program, a failure domain at a time",
+       RunScope::kCluster,
+       {Role::kReadout, Role::kFilter, Role::kStorage, Role::kTrigger, Role::kManager, Role::kEtcd}},
+      {Command::kCancelRestart, "cancel_restart", "", RunScope::kCluster},
+      {Command::kFinalize, "finalize", "", RunScope::kCluster},
   };
   // clang-format on
   return specs;

@@ -46,6 +46,9 @@ struct Command {
     kAddDestination,
     kRecordTransfer,
     kApply,
+    kRestart,
+    kCancelRestart,
+    kFinalize,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -62,6 +65,7 @@ struct Command {
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;
+  std::vector<NodeId> nodes;  ///< kRestart: the processes that `target_name` selects, sorted.
   LuminosityBlockPrune pruned_blocks;  ///< kPruneBlocks, kRecordTransfer. Its own `run` is ignored.
   std::vector<uint32_t> lost_blocks;   ///< Likewise: those that lack kept events.
   std::vector<uint32_t> recovered_blocks;  ///< kRecordTransfer. See EventRecovery.
@@ -121,6 +125,7 @@ struct CommandResult {
   std::string message;
   RunNumber run = 0;
   /// kMask, kUnmask: the recorded event number. kPrescale in a run: the luminosity block.
+  /// kRestart: its id.
   EventNumber event = 0;
 };
 

@@ -67,6 +67,7 @@ struct FilterReport : NodeReport<FilterStatus> {
   bool preparing = false;           ///< It is starting the selection of the MenuReport.
   std::string menu_error;           ///< Why it cannot run that selection, if it cannot.
   bool has_other_settings = false;  ///< Its [selection] table differs from the manager's.
+  bool is_building = false;         ///< It holds a block.
 };
 
 inline bool is_available(const FilterReport& filter) {
@@ -152,6 +153,7 @@ struct PathReport {
   double prescale = 1;
   uint64_t fired = 0;
   uint64_t kept = 0;
+  std::optional<double> cpu_seconds;  ///< In ClusterStatus::histogram_events, if it is timed.
 };
 
 /// The closed luminosity blocks that no transfer has confirmed.
@@ -164,6 +166,21 @@ struct TransferReport {
   Duration backlog_age{};      ///< The control server sets this and the next.
   Duration max_backlog_age{};
   std::vector<TransferBacklog::Span> spans;  ///< Of all runs, for BacklogClock. Not in the API.
+};
+
+/// The connected processes that run one build.
+struct BuildReport {
+  Build build;
+  std::string nodes;  ///< Such as "readout:0-7 filter:3".
+};
+
+/// The latest `talvik ctl restart`; see NodeRestart.
+struct RestartProgress {
+  uint64_t id = 0;
+  std::string remaining_nodes;  ///< Empty once it has succeeded.
+  std::string current_nodes;    ///< Those of the step that is in progress.
+  std::string wait_reason;      ///< While it is in progress.
+  std::string error;
 };
 
 /// A standby fills only the fields up to `counts`, and those about managers and etcd.
@@ -201,7 +218,8 @@ struct ClusterStatus {
   Duration oldest_event_age{};  ///< Of the oldest undecided event.
   Duration mean_latency{};      ///< Of the oldest event of each block committed in the last second.
   Duration max_latency{};       ///< Likewise.
-  Duration commit_age{};        ///< Since the last successful write to the outcome log.
+  std::array<Duration, 4> overhead{};  ///< The Quantiles of the last second, or zeros.
+  Duration commit_age{};               ///< Since the last successful write to the outcome log.
   /// No other manager had taken over at this time: the last successful write was sent after it.
   Time confirmation_time = kNever;
   bool is_unconfirmed = false;  ///< A standby's timeout may have expired since `confirmation_time`.
@@ -231,11 +249,11 @@ struct ClusterStatus {
   /// The events of this run from which `paths` are counted, except the incomplete ones of earlier
   /// epochs.
   uint64_t selected_events = 0;
-  std::string entry_defect;  ///< See LogReplica::get_entry_defect.
+  std::optional<uint64_t> histogram_events;  ///< Those of this run that its histograms cover.
+  std::string entry_defect;                  ///< See LogReplica::get_entry_defect.
   uint16_t manager_count = 0;
   std::vector<uint16_t> unreachable_managers;
   std::vector<uint16_t> cut_off_standbys;  ///< They lack a node that reports to this manager.
-  std::vector<uint16_t> unreachable_aggregators;
   EtcdHealth etcd;
   std::vector<Notice> open_alarms;  ///< According to the ledger.
   std::vector<RefusedPeer> refused_nodes;
@@ -244,6 +262,10 @@ struct ClusterStatus {
   uint64_t storage_change_sequence = 0;   ///< The last entry that marked a storage node up or down.
   MenuReport menu;
   TransferReport transfer;
+  uint16_t cluster_version = 0;
+  std::vector<BuildReport> builds;
+  RestartProgress restart;
+  RunNumber playback_run = 0;  ///< The run that the cluster plays back, or 0.
 };
 
 /// Returns the number of batches whose holders are both down.

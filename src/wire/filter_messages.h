@@ -2,6 +2,8 @@
 // block. The filter ends each event of it once: as rejected, as stored, or by returning it.
 #pragma once
 
+#include <bit>
+
 #include "ledger/records.h"
 #include "wire/message_types.h"
 #include "wire/pull_counters.h"
@@ -48,9 +50,19 @@ struct FilterStatus {
   PullCounters pull;
   /// It cannot reach two storage domains. `blocked_on` also names a node that only has a backlog.
   bool is_storage_unreachable = false;
+  std::optional<ListenAddress> address;
+  /// Names its slot pool by one member. Unset if it is alone, or most of the slots are silent.
+  std::optional<uint16_t> pool;
+  std::optional<uint32_t> reachable_slot_count;  ///< Of the pool, while some of them are silent.
+  uint32_t guest_count = 0;                      ///< The events of other builders in its slots.
+  bool may_lend = false;                         ///< Of its latest PoolLayout.
+  bool is_dispatching = false;
+  /// The filter that is selecting the oldest event of its pooled blocks.
+  std::optional<uint16_t> oldest_slot_owner;
   TALVIK_FIELDS(slot_count, byte_credits, is_selection_stalled, blocked_on, blocking_node_count,
                 late_sources, block_count, waiting_block_count, held_bytes, peak_bytes, counters,
-                worker_bytes, lost_worker_count, pull, is_storage_unreachable)
+                worker_bytes, lost_worker_count, pull, is_storage_unreachable, address, pool,
+                reachable_slot_count, guest_count, may_lend, is_dispatching, oldest_slot_owner)
 };
 
 /// Manager to filter, when it begins or ceases to exclude it for its failing selection. A filter
@@ -67,11 +79,9 @@ struct FilterExclusion {
 struct ReportPolicy {
   /// Verdicts and heartbeats wait until the previous report is this old.
   Duration report_interval{};
-  /// A block that lasts this long reports the verdicts that it has so far, once.
-  Duration max_hold_time{};
   /// The manager is out of build credit, so the end of the next build is reported at once.
   bool awaits_build = false;
-  TALVIK_FIELDS(report_interval, max_hold_time, awaits_build)
+  TALVIK_FIELDS(report_interval, awaits_build)
 };
 
 /// Filter to manager, after the messages of one report, which all travel in one write. It is also
@@ -101,9 +111,11 @@ struct Assignment {
   ReportPolicy report_policy;
   uint32_t luminosity_block = 0;           ///< Of all `events`.
   std::vector<TriggerType> trigger_types;  ///< By event. Empty if all are 0.
+  Duration run_time{};                     ///< `send_time` on the run clock.
+  bool is_pooled = false;                  ///< The events may use every slot of the filter's pool.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
                 trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy,
-                luminosity_block, trigger_types)
+                luminosity_block, trigger_types, run_time, is_pooled)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -135,10 +147,11 @@ struct HeldBlock {
 };
 
 struct BuildTimes {
-  Duration total{};         ///< From the arrival of the assignment.
-  Duration transfer{};      ///< Without the wait for memory and for slow sources.
-  uint64_t byte_count = 0;  ///< Transferred, with the fragment headers.
-  TALVIK_FIELDS(total, transfer, byte_count)
+  Duration total{};               ///< From the arrival of the assignment.
+  Duration transfer{};            ///< Without the wait for memory and for slow sources.
+  uint64_t byte_count = 0;        ///< Transferred, with the fragment headers.
+  uint32_t incomplete_count = 0;  ///< The events that are stored without a selection.
+  TALVIK_FIELDS(total, transfer, byte_count, incomplete_count)
   bool has_transfer() const { return byte_count > 0 && transfer > 0ns; }
 };
 
@@ -164,39 +177,94 @@ struct ReportedConditions {
   auto operator<=>(const ReportedConditions&) const = default;
 };
 
+/// What all events of an attempt share of their stages.
+struct AttemptTimes {
+  Duration assignment{};  ///< The `run_time` of the Assignment.
+  Microseconds build = 0;
+  SourceId last_source = 0;
+  TALVIK_FIELDS(assignment, build, last_source)
+};
+
+/// Both are 0 for an event that is stored without a selection.
+struct SlotTimes {
+  Microseconds wait = 0;
+  Microseconds selection = 0;
+  TALVIK_FIELDS(wait, selection)
+};
+
+/// A duration in 2 bytes: a 5-bit shift and an 11-bit mantissa. It is rounded down by under 0.1%.
+struct CompactDuration {
+  static constexpr int kMantissaBits = 11;
+  uint16_t bits = 0;
+  TALVIK_FIELDS(bits)
+
+  static constexpr CompactDuration from_microseconds(Microseconds time) {
+    const int shift = std::bit_width(time >> kMantissaBits);
+    return {static_cast<uint16_t>(shift << kMantissaBits | time >> shift)};
+  }
+  constexpr Microseconds get_microseconds() const {
+    return Microseconds{bits % (1U << kMantissaBits)} << (bits >> kMantissaBits);
+  }
+};
+
+/// The stages of a rejected event that was already late at its verdict.
+struct LateVerdict {
+  uint16_t index = 0;  ///< In the block.
+  AttemptTimes attempt;
+  SlotTimes slot;
+  TALVIK_FIELDS(index, attempt, slot)
+};
+
+/// The filter whose slot gave a verdict.
+struct SlotOwner {
+  uint16_t filter = 0;
+  bool is_repeated = false;  ///< Another filter of the pool had the event first, and failed.
+  TALVIK_FIELDS(filter, is_repeated)
+  auto operator<=>(const SlotOwner&) const = default;
+};
+
+/// Its size limits the rate that the manager's link can carry (journal/overhead.md).
 struct RejectedEvent {
-  uint32_t index = 0;  ///< In the block.
+  uint16_t index = 0;  ///< In the block.
   uint32_t payload_bytes = 0;
   PathList fired_paths;  ///< Their prescales have removed them all.
-  TALVIK_FIELDS(index, payload_bytes, fired_paths)
+  CompactDuration selection_time;
+  TALVIK_FIELDS(index, payload_bytes, fired_paths, selection_time)
 };
 
-/// Filter to manager: what has happened in an attempt since its previous report.
-struct ProgressReport {
-  static constexpr MessageType kType = MessageType::kProgressReport;
-  RunNumber run = 0;  ///< This and the next four fields repeat the Assignment.
+/// What has happened in an attempt since its previous report.
+struct AttemptProgress {
   AttemptId attempt = 0;
   EventRange events;
-  uint64_t trigger_incarnation = 0;
-  std::vector<SourceId> masked_sources;
   std::optional<BuildTimes> build;  ///< Set in the attempt's first report.
-  SelectionTimes times;
   std::vector<RejectedEvent> rejected;
-  std::vector<uint32_t> storing_indices;  ///< An OutcomeReport will cover these events.
-  uint64_t menu_id = 0;
-  uint32_t incomplete_count = 0;  ///< With `build`: the events that are stored without a selection.
+  std::vector<uint32_t> storing_indices;       ///< An OutcomeReport will cover these events.
   std::vector<ReportedConditions> conditions;  ///< Of `rejected`, distinct.
-  /// Those of `masked_sources` that do not answer the trigger type of the events in `rejected`, and
-  /// so are not missing.
-  std::vector<SourceId> exempt_sources;
-  TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
-                storing_indices, menu_id, incomplete_count, conditions, exempt_sources)
+  std::vector<LateVerdict> late_verdicts;      ///< Of some of `rejected`.
+  std::vector<SlotOwner> owners;  ///< Of each of `rejected`. Empty unless the attempt is pooled.
+  TALVIK_FIELDS(attempt, events, build, rejected, storing_indices, conditions, late_verdicts,
+                owners)
 };
 
-/// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.
+/// Filter to manager: the progress of the attempts that share the first five fields.
+struct ProgressReport {
+  static constexpr MessageType kType = MessageType::kProgressReport;
+  RunNumber run = 0;  ///< This and the next three fields repeat the Assignments.
+  uint64_t trigger_incarnation = 0;
+  std::vector<SourceId> masked_sources;
+  uint64_t menu_id = 0;
+  /// Those of `masked_sources` that do not answer the trigger type of the rejected events, and so
+  /// are not missing.
+  std::vector<SourceId> exempt_sources;
+  std::optional<SelectionTimes> times;
+  std::vector<AttemptProgress> attempts;
+  TALVIK_FIELDS(run, trigger_incarnation, masked_sources, menu_id, exempt_sources, times, attempts)
+};
+
+/// Filter to manager, after two storage nodes have synced a batch.
 struct OutcomeReport {
   static constexpr MessageType kType = MessageType::kOutcomeReport;
-  BlockOutcome outcome;
+  BlockOutcome outcome;  ///< Only its kept events are decided; see KeptEvents.
   std::array<uint64_t, 2> storage_incarnations{};
   Duration storage_time{};
   /// The kGap records that explain its losses. The readout may not live to report them itself.
@@ -207,8 +275,12 @@ struct OutcomeReport {
   std::vector<PathList> fired_paths;           ///< Of each kept event, before prescales.
   std::vector<ReportedConditions> conditions;  ///< Of the kept events, distinct.
   std::vector<SourceId> exempt_sources;        ///< As in ProgressReport.
+  AttemptTimes attempt_times;
+  std::vector<SlotTimes> slot_times;  ///< Of each kept event, or empty.
+  /// Of each kept event without a KeptEvent::filter. Unset means the sender.
+  std::optional<SlotOwner> owner;
   TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt,
-                menu_id, fired_paths, conditions, exempt_sources)
+                menu_id, fired_paths, conditions, exempt_sources, attempt_times, slot_times, owner)
 };
 
 /// Filter to manager: it abandons those of `events` that it has not ended in this attempt.

@@ -22,8 +22,8 @@ FrameHeader make_frame_header(MessageType type, ByteView body, size_t payload_si
 FrameStatus parse_frame(ByteView input, size_t max_body_size, FrameHeader& header) {
   if (input.size() < sizeof header) return FrameStatus::kIncomplete;
   std::memcpy(&header, input.data(), sizeof header);
-  if (header.version != kWireVersion || header.body_size > max_body_size ||
-      header.payload_size > kMaxPayloadSize) {
+  if ((header.version != kWireVersion && header.type != MessageType::kHello) ||
+      header.body_size > max_body_size || header.payload_size > kMaxPayloadSize) {
     return FrameStatus::kMalformed;
   }
   if (input.size() < sizeof header + header.body_size) return FrameStatus::kIncomplete;

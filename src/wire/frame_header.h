@@ -6,6 +6,7 @@
 
 namespace talvik {
 
+/// Of the framing and the handshake, which agrees on the cluster version of all other messages.
 inline constexpr uint16_t kWireVersion = 6;
 
 struct FrameHeader {
@@ -22,7 +23,7 @@ FrameHeader make_frame_header(MessageType type, ByteView body, size_t payload_si
 enum class FrameStatus : uint8_t { kComplete, kIncomplete, kMalformed };
 
 /// Reads the header and checks the body of the frame at the start of `input`. An oversized frame
-/// is malformed as soon as its header is present.
+/// is malformed as soon as its header is present. So is one of another version, except a Hello.
 [[nodiscard]] FrameStatus parse_frame(ByteView input, size_t max_body_size, FrameHeader& header);
 
 }  // namespace talvik

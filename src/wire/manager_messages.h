@@ -37,15 +37,24 @@ struct ManagerStatus {
   LedgerId ledger_id = 0;
   /// Set only in a status for a storage node: the free space that its repairs must leave.
   std::optional<uint64_t> repair_reserve_bytes;
-  /// Set only in a status for a storage node: the manager assigns the events from here on next.
+  /// For a storage node: the next event to assign. For the trigger: see AssignmentEvidence.
   std::optional<EventNumber> assigned_end;
   /// The run has no event from `decided_below` on, so the readouts save their further fragments.
   bool is_count_final = false;
+  uint64_t run_id = 0;                               ///< See TriggerState.
+  uint16_t cluster_version = kOldestClusterVersion;  ///< The latest in which a node may store data.
+  uint32_t closed_block_count = 0;  ///< The luminosity blocks that have all their outcomes.
+  /// A failure of etcd, of storage or of most filters holds up the outcomes, so the readouts may
+  /// extend their buffers.
+  bool is_outage = false;
+  /// No batch can get two copies. The manager defers the kept events, so that filters go on.
+  bool is_storage_absent = false;
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, unneeded_sources,
                 serving_sources, probed_sources, writable_storage, bottleneck, last_retired_run,
                 fired_end, last_stamp, is_held_for_resync, trigger, ledger_id, repair_reserve_bytes,
-                assigned_end, is_count_final)
+                assigned_end, is_count_final, run_id, cluster_version, closed_block_count,
+                is_outage, is_storage_absent)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

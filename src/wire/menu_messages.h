@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "ledger/menu_request.h"
+#include "ledger/reduction.h"
 #include "wire/message_types.h"
 
 namespace talvik {
@@ -82,7 +83,8 @@ struct CompactMenu {
   uint64_t selection_id = 0;
   uint64_t description_id = 0;
   std::vector<PathPrescale> prescales;  ///< Those other than 1.
-  TALVIK_FIELDS(selection_id, description_id, prescales)
+  Reduction reduction;
+  TALVIK_FIELDS(selection_id, description_id, prescales, reduction)
 
   /// Assignments and reports cite this.
   uint64_t compute_id() const { return compute_crc64(encode(*this)); }

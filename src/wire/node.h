@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/cluster_version.h"
 #include "base/node_id.h"
 
 namespace talvik {
@@ -41,6 +42,21 @@ struct DatagramFaults {
   uint16_t failed_path_count = 0;  ///< The readouts that leave this filter's path tests unanswered.
   SourceId first_failed_source = 0;
   TALVIK_FIELDS(small_buffer_bytes, is_port_unavailable, failed_path_count, first_failed_source)
+};
+
+/// Where a filter accepts the connections of its pool. The kernel chooses the port.
+struct ListenAddress {
+  uint32_t ipv4 = 0;
+  uint16_t port = 0;
+  TALVIK_FIELDS(ipv4, port)
+  bool operator==(const ListenAddress&) const = default;
+};
+
+struct FilterAddress {
+  uint16_t filter = 0;
+  ListenAddress address;
+  TALVIK_FIELDS(filter, address)
+  bool operator==(const FilterAddress&) const = default;
 };
 
 /// The filters and storage nodes, which `talvik reload` can add and retire.
@@ -122,6 +138,12 @@ class Transport {
   virtual void send_datagrams(NodeId /*peer*/, MessageType /*type*/, ByteView /*body*/,
                               std::span<const ByteView> /*payload*/) {}
 
+  /// Of a filter that other filters can dial.
+  virtual std::optional<ListenAddress> get_listen_address() const { return std::nullopt; }
+  /// Makes this filter dial `filters`, which have lower indices, and no others. It closes only the
+  /// connections to those that have a new address.
+  virtual void set_dialed_filters(std::span<const FilterAddress> /*filters*/) {}
+
   /// The processor time that a manager has recently spent on one read from a filter, or one write
   /// to it, in all of its threads. 0 if it is unknown.
   virtual Duration get_message_cost() const { return {}; }
@@ -129,7 +151,10 @@ class Transport {
   /// Use it through a LoadMeter.
   virtual void read_load_counters(LoadCounters& /*counters*/) const {}
   virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
-  virtual std::vector<uint16_t> list_disconnected_aggregators() const { return {}; }
+  /// Returns the build of this node or of a connected one, and otherwise null.
+  virtual const Build* find_build(NodeId /*node*/) const { return nullptr; }
+  /// From now on, keeps no connection to a peer that lacks the cluster version `version`.
+  virtual void require_version(uint16_t /*version*/) {}
 
   template <class Message>
   void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {},
@@ -165,7 +190,13 @@ struct Frame {
   size_t payload_size = 0;
   /// Set for a datagram, for which handle_message follows get_payload_target at once.
   std::optional<DatagramPart> datagram;
+  /// The start of the payload that PayloadTarget::verify has accepted. A transport may leave it 0.
+  size_t verified_size = 0;
 };
+
+/// Verifies the complete records of `received` after its first `verified_size` bytes. Returns the
+/// end of the last one, or nothing if one is invalid. It may run on any thread.
+using PayloadVerifier = std::optional<size_t> (*)(ByteView received, size_t verified_size);
 
 /// Tells the transport what to do with the payload of an incoming message.
 struct PayloadTarget {
@@ -177,7 +208,8 @@ struct PayloadTarget {
     kReject,   ///< The message is malformed: close the connection.
   };
   Action action = kReject;
-  uint8_t* buffer = nullptr;
+  uint8_t* buffer = nullptr;  ///< Another thread may write to it until handle_message.
+  PayloadVerifier verify = nullptr;
 };
 
 /// A role's state machine. It is single-threaded and has no clock and no I/O of its own.

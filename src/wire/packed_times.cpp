@@ -20,36 +20,42 @@ uint64_t read_bits(ByteView bits, size_t position) {
   return word >> position % 8;
 }
 
-void write_bits(Bytes& bits, size_t position, uint64_t value, int bit_count) {
-  bits.resize((position + bit_count + 7) / 8);
-  value <<= position % 8;
-  for (size_t offset = position / 8; value != 0; value >>= 8)
-    bits[offset++] |= static_cast<uint8_t>(value);
-}
-
 }  // namespace
 
 PackedTimes pack_times(std::span<const Duration> times) {
   if (times.empty()) return {};
   PackedTimes packed{static_cast<uint32_t>(times.size()), times.front().count()};
-  std::vector<uint64_t> differences(times.size() - 1);
-  double mean_ns = 0;
-  for (size_t index = 0; index < differences.size(); ++index) {
-    differences[index] = static_cast<uint64_t>(times[index + 1].count()) - times[index].count();
-    packed.unit_ns = std::gcd(packed.unit_ns, differences[index]);
-    mean_ns += static_cast<double>(differences[index]) / static_cast<double>(differences.size());
+  std::vector<uint64_t> values(times.size() - 1);
+  double sum_ns = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint64_t difference =
+        static_cast<uint64_t>(times[index + 1].count()) - times[index].count();
+    if (packed.unit_ns == 0 || (packed.unit_ns > 1 && difference % packed.unit_ns != 0))
+      packed.unit_ns = std::gcd(packed.unit_ns, difference);
+    values[index] = difference;
+    sum_ns += static_cast<double>(difference);
   }
   packed.unit_ns = std::max<uint64_t>(packed.unit_ns, 1);
-  const int low_bit_count = packed.low_bit_count = static_cast<uint8_t>(std::min(
-      std::ilogb(std::max(mean_ns / static_cast<double>(packed.unit_ns), 1.0)), kMaxLowBitCount));
+  const double mean = sum_ns / static_cast<double>(packed.unit_ns) /
+                      static_cast<double>(std::max<size_t>(values.size(), 1));
+  const int low_bit_count = packed.low_bit_count =
+      static_cast<uint8_t>(std::min(std::ilogb(std::max(mean, 1.0)), kMaxLowBitCount));
+  size_t bit_count = 0;
+  for (uint64_t& value : values) {
+    if (packed.unit_ns > 1) value /= packed.unit_ns;
+    bit_count += (value >> low_bit_count) + low_bit_count + 1;
+  }
+  // Each value is stored as a whole word, which starts with the used bits of its first byte.
+  packed.bits.resize(bit_count / 8 + sizeof(uint64_t));
   size_t position = 0;
-  for (const uint64_t difference : differences) {
-    const uint64_t value = difference / packed.unit_ns;
-    const uint64_t low_bits = value & ((uint64_t{1} << low_bit_count) - 1);
+  for (const uint64_t value : values) {
     position += value >> low_bit_count;
-    write_bits(packed.bits, position, 2 * low_bits + 1, low_bit_count + 1);
+    const uint64_t low_bits = value & ((uint64_t{1} << low_bit_count) - 1);
+    const uint64_t word = packed.bits[position / 8] | (2 * low_bits + 1) << position % 8;
+    std::memcpy(&packed.bits[position / 8], &word, sizeof word);
     position += low_bit_count + 1;
   }
+  packed.bits.resize((bit_count + 7) / 8);
   return packed;
 }
 
@@ -62,8 +68,12 @@ std::optional<std::vector<Duration>> unpack_times(const PackedTimes& packed) {
   if (packed.count > 0) times.emplace_back(packed.first_ns);
   for (size_t position = 0; times.size() < packed.count;) {
     uint64_t high_bits = 0;
-    for (; position < bit_count && read_bits(packed.bits, position) % 2 == 0; ++position)
-      ++high_bits;
+    for (int zero_count = kMaxLowBitCount; zero_count == kMaxLowBitCount && position < bit_count;) {
+      zero_count =
+          std::countr_zero(read_bits(packed.bits, position) | uint64_t{1} << kMaxLowBitCount);
+      high_bits += zero_count;
+      position += zero_count;
+    }
     const uint64_t value =
         high_bits << packed.low_bit_count | (read_bits(packed.bits, position + 1) & low_mask);
     position += packed.low_bit_count + 1;

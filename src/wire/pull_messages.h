@@ -1,5 +1,6 @@
 // The messages between a filter and a readout. Each is a datagram or a frame of the connection, and
-// its answer returns the same way.
+// its answer returns the same way. A filter has one connection to a process with several sources,
+// that of the first one. `source_offset` is the distance from it to the source of a message.
 #pragma once
 
 #include "wire/message_types.h"
@@ -35,7 +36,11 @@ struct FragmentRequest {
   std::vector<Duration> trigger_times;
   /// Of a datagram request: the parts of the payload to send, in ascending order. Empty means all.
   std::vector<PayloadRange> ranges;
-  TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times, ranges)
+  uint16_t source_offset = 0;
+  /// The response may append the fragments of up to this many following sources of the process.
+  uint16_t appended_count = 0;
+  TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times, ranges,
+                source_offset, appended_count)
 };
 
 /// Readout to filter. On the connection, one message answers a request. As datagrams, there is one
@@ -58,15 +63,21 @@ struct FragmentResponse {
   uint32_t offset = 0;      ///< Of this message's part of it.
   /// The source is down, which is the reason for each kFragmentLost placeholder.
   bool is_source_down = false;
-  TALVIK_FIELDS(run, events, status, gap_end, id, has_waited, total_size, offset, is_source_down)
+  uint16_t source_offset = 0;
+  /// The payload continues with all `events` of this many following sources, one after another.
+  /// None of them is down, or has a gap in `events`.
+  uint16_t appended_count = 0;
+  TALVIK_FIELDS(run, events, status, gap_end, id, has_waited, total_size, offset, is_source_down,
+                source_offset, appended_count)
 };
 
 /// Filter to readout, when a response is late. The echo follows the responses to all earlier
-/// requests that do not wait, so it tells a lost response from a slow one.
+/// requests to its source that do not wait, so it tells a lost response from a slow one.
 struct PullProbe {
   static constexpr MessageType kType = MessageType::kPullProbe;
   RequestId id = 0;
-  TALVIK_FIELDS(id)
+  uint16_t source_offset = 0;
+  TALVIK_FIELDS(id, source_offset)
 };
 
 struct PullEcho {
@@ -75,7 +86,8 @@ struct PullEcho {
   /// The lowest pending event for which a request of this filter waits. The defaults mean none.
   RunNumber awaited_run = UINT32_MAX;
   EventNumber awaited_event = UINT64_MAX;
-  TALVIK_FIELDS(id, awaited_run, awaited_event)
+  uint16_t source_offset = 0;
+  TALVIK_FIELDS(id, awaited_run, awaited_event, source_offset)
 };
 
 }  // namespace talvik

@@ -62,9 +62,12 @@ struct ReadoutStatus {
   bool has_valid_fragment = false;
   RunNumber saved_run = 0;    ///< Its count is final, and all its raw fragments are committed.
   bool has_raw_tail = false;  ///< The count of `run` is final, and raw fragments are uncommitted.
+  uint64_t outage_bytes =
+      0;  ///< The part of `held_bytes` by which an outage has raised the capacity.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
                 counters, capacity_end, is_source_silent, sample_result, resync_count, health,
-                plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail)
+                plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail,
+                outage_bytes)
 };
 
 }  // namespace talvik

@@ -48,7 +48,7 @@ struct EventSample {
   RunNumber run = 0;
   EventNumber event = 0;
   uint16_t source_count = 0;
-  uint16_t flags = 0;           ///< As in KeptEvent. A rejected event has no flag and no path.
+  uint16_t flags = 0;  ///< As in KeptEvent. An event that no stream keeps has no flag or path.
   std::vector<uint16_t> paths;  ///< The indices of the paths that kept it.
   uint32_t luminosity_block = 0;
   uint16_t trigger_type = 0;

@@ -94,7 +94,7 @@ struct BatchWrite {
 };
 
 /// Storage to filter, one for each BatchWrite. With `synced`, the node keeps the batch until the
-/// ledger decides any event of its block, and for good if the outcome names this batch and node.
+/// ledger decides its first event, and for good if the outcome names this batch and node.
 struct BatchWriteResult {
   static constexpr MessageType kType = MessageType::kBatchWriteResult;
   BatchKey key;

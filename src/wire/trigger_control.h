@@ -38,6 +38,14 @@ struct StorageLimit {
   TALVIK_FIELDS(end_event, cause)
 };
 
+/// The last interval in which the manager was listening, and the trigger was silent or could not
+/// use its disk. The ages count back from the sending of the status; both are 0 without an outage.
+struct TriggerOutage {
+  Duration start_age{};
+  Duration end_age{};
+  TALVIK_FIELDS(start_age, end_age)
+};
+
 struct TriggerControl {
   uint64_t incarnation = 0;    ///< Of the last TriggerReservation, or 0.
   EventNumber issued_end = 0;  ///< Likewise.
@@ -57,9 +65,10 @@ struct TriggerControl {
   /// does.
   uint64_t unmask_id = 0;
   std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
+  TriggerOutage outage;
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
                 has_seen_start, state_changes, confirmed_age, failed_sources, unmask_sources,
-                unmask_id, storage_limit)
+                unmask_id, storage_limit, outage)
 };
 
 }  // namespace talvik

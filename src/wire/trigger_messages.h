@@ -26,7 +26,11 @@ struct TriggerBatch {
   uint32_t resync_count = 0;
   EventNumber counter_origin = 0;
   std::optional<PackedTypes> types;  ///< One for each of `times`. Unset if all are 0.
-  TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin, types)
+  /// In a query: they tell the run from others with its number. See TriggerState::run_id.
+  LedgerId ledger_id = 0;
+  uint64_t run_id = 0;
+  TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin, types,
+                ledger_id, run_id)
 };
 
 /// Readout to trigger: its source has started the run and completed `resync_count` resyncs, and
@@ -44,8 +48,18 @@ struct TriggerCredit {
   std::optional<EventNumber> announcement_limit;  ///< It replaces `limit` for announcements.
   /// Set if the readout has LargeFragments: it holds no fragment of a lower event.
   std::optional<EventNumber> released_below;
+  bool is_leaving = false;  ///< It wants to exit, and waits for a HoldConfirmation.
   TALVIK_FIELDS(run, next_event, limit, run_time, needs_triggers, resync_count, announcement_limit,
-                released_below)
+                released_below, is_leaving)
+};
+
+/// Trigger to a readout that is leaving: no event from `final_count` on needs its source until it
+/// sends a credit on another connection.
+struct HoldConfirmation {
+  static constexpr MessageType kType = MessageType::kHoldConfirmation;
+  RunNumber run = 0;
+  EventNumber final_count = 0;
+  TALVIK_FIELDS(run, final_count)
 };
 
 /// Consecutive triggers of one luminosity block.
@@ -110,6 +124,8 @@ struct TriggerStatus {
   std::optional<TriggerClaim> claim;
   /// Synced events without a record, in order, that the ledger may not have declared.
   std::vector<EventInterval> lost_records;
+  /// With `claim`: the events whose chunks this process cannot read in the closed files.
+  std::vector<EventInterval> unreadable_records;
   uint32_t resync_count = 0;
   /// While the trigger is paused or held: exactly the lower events have fired.
   std::optional<EventNumber> final_count;
@@ -124,8 +140,8 @@ struct TriggerStatus {
   EventNumber unmask_event = 0;
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, start_delay, busy_cause,
                 finished, seen_state, luminosity_block_count, progress, silent_sources, counters,
-                claim, lost_records, resync_count, final_count, free_disk_bytes, disk_error,
-                device_error, reading_error, credit, unmask_id, unmask_event)
+                claim, lost_records, unreadable_records, resync_count, final_count, free_disk_bytes,
+                disk_error, device_error, reading_error, credit, unmask_id, unmask_event)
 };
 
 }  // namespace talvik

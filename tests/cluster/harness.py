@@ -11,10 +11,14 @@ import time
 import uuid
 from pathlib import Path
 
+from port_range import PortRange
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TALVIK_BINARY", REPOSITORY / "build/bin/talvik"))
 NUMPY2_PYTHON = os.environ.get("TALVIK_NUMPY2_PYTHON")  # An interpreter; .ci/run sets it.
 TIMEOUT_SECONDS = 180
+# Any program that writes to the host's disk can raise these, and they then last for 10 minutes.
+HOST_ALARMS = ("disk_filling", "trigger_disk_filling")
 
 # The long timeouts keep a loaded machine from looking like a failed node.
 DEFAULT_SETTINGS = {
@@ -25,6 +29,7 @@ DEFAULT_SETTINGS = {
     "trigger.duration": "1s",
     "trigger.luminosity_block": "500ms",
     "fragments.mean_size": "500B",
+    "readout.outage_time": "0s",  # Many tests stop the outcomes in order to fill the buffers.
     "selection.accept_fraction": 0.1,
     "selection.timeout": "30s",
     "manager.source_timeout": "30s",
@@ -92,12 +97,15 @@ class Cluster:
         # Every descendant inherits the marker, so it identifies this cluster's processes.
         self._marker = uuid.uuid4().hex
         self.environment = {**os.environ, "TALVIK_TEST_CLUSTER": self._marker}
+        self._ports = PortRange()
         self._launchers = []
         self._unsupervised_nodes = []
         self.formats_disks = True  # Like an operator, format each new disk before a node starts.
+        self.ignored_alarms = HOST_ALARMS  # A test whose disks are its own clears this.
 
     def write_scenario(self, settings=None, faults=()):
-        keys = {**DEFAULT_SETTINGS, **(settings or {}), "fault": list(faults) or None}
+        keys = {**DEFAULT_SETTINGS, "cluster.base_port": self._ports.first_port, **(settings or {}),
+                "fault": list(faults) or None}
         self.scenario_path.write_text("".join(
             f"{key} = {format_toml(value)}\n" for key, value in keys.items() if value is not None))
         return self.scenario_path
@@ -168,7 +176,11 @@ class Cluster:
     def get_status(self):
         """Returns the status with all nodes, or None if no manager is active."""
         result = self.call("status", "--json", "--nodes", "--config", self.config_path, check=False)
-        return json.loads(result.stdout) if result.returncode == 0 else None
+        if result.returncode != 0:
+            return None
+        status = json.loads(result.stdout)
+        return {**status, "alarms": [alarm for alarm in status["alarms"]
+                                     if alarm["code"] not in self.ignored_alarms]}
 
     def wait_for_status(self, predicate, get_status=None):
         def get_matching_status():
@@ -232,6 +244,19 @@ class Cluster:
             os.killpg(process_id, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, process_ids.values())))
 
+    def open_buffer(self, readout):
+        """Opens the fragment buffer that the launcher has passed to the process of `readout`."""
+        return open(f"/proc/{wait_until(lambda: self.find_node(readout))}/fd/3", "r+b")
+
+    def kill_readout_with_buffer(self, readout):
+        """Its next process starts empty, as after the loss of its machine."""
+        threads = Path(f"/proc/{wait_until(lambda: self.find_node(readout))}/task")
+        with self.pause_nodes(readout), self.open_buffer(readout) as buffer:
+            wait_until(lambda: all("State:\tT" in path.read_text()
+                                   for path in threads.glob("*/status")))
+            buffer.truncate(0)
+            self.kill_nodes(readout)
+
     @contextlib.contextmanager
     def pause_nodes(self, *nodes):
         process_ids = [wait_until(lambda: self.find_node(node)) for node in nodes]
@@ -282,4 +307,5 @@ class Cluster:
         for process_id in leftovers:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(process_id, signal.SIGKILL)
+        self._ports.close()
         return list(leftovers.values())

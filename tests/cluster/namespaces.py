@@ -117,6 +117,17 @@ class Mounts:
         run_tool("cp", "-a", f"{contents}/.", directory, check=True)
         shutil.rmtree(contents)
 
+    @classmethod
+    def mount_memory_overlay(cls, directory):
+        """Returns an overlay in `directory` whose layers are on tmpfs."""
+        cls.mount_tmpfs(directory, 1 << 24)
+        for name in ("lower", "upper", "work", "merged"):
+            (directory / name).mkdir()
+        layers = ",".join(f"{name}dir={directory / name}" for name in ("lower", "upper", "work"))
+        require_feature(run_tool("mount", "-t", "overlay", "-o", layers, "overlay",
+                                 directory / "merged"))
+        return directory / "merged"
+
     @staticmethod
     def unmount_disk(directory):
         run_tool("umount", "--lazy", directory, check=True)

@@ -19,7 +19,7 @@ def take_runs(cluster):
     # Run 1: relocations, a readout's gap, a failover, a restarted trigger and selection errors.
     cluster.run({**SETTINGS, "trigger.duration": "20s", "storage.timeout": "2s",
                  "selection.throw_events": [7, 300]},
-                [create_fault("restart", "readout:1", at="1s"),
+                [create_fault("restart", "readout:1", at="1s", disk="empty"),
                  create_fault("restart", "manager:leader", at="3s"),
                  create_fault("restart", "trigger:0", at="6s"),
                  create_fault("pause", "storage:2", at="9s", length="6s")])

@@ -6,6 +6,7 @@ import json
 import re
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 from selenium.webdriver import ActionChains, Keys
@@ -124,6 +125,20 @@ def test_held_or_doubled_enter_does_not_confirm_stop(cluster, browser):
     assert cluster.wait_for_status(bool)["state"] == "running"
 
 
+def test_show_working_filters_busiest_nodes_and_stages_of_late_event(cluster, browser):
+    cluster.up({"cluster.filters": 1, "manager.latency_limit": "10ms", "selection.slots": 64,
+                "selection.extra_time": "11ms", "selection.extra_time_mode": "sleep",
+                "selection.extra_time_distribution": "fixed"})
+    cluster.control("start")
+    cluster.wait_for_events(1500)
+    open_console(cluster, browser)
+    browser.wait_for_element("#filter-map .ok")
+    browser.wait_for_text("#busiest-nodes", "filter:0")
+    browser.wait_for_text("#latency-plot", "overhead")
+    browser.find("#lookup-event").send_keys("0\n")
+    browser.wait_for_text("#event-result", "last source readout:")
+
+
 def test_top_line_names_storage_node_that_is_down(cluster, browser):
     cluster.up({"cluster.storage_nodes": 3})
     cluster.control("start")
@@ -136,6 +151,14 @@ def test_top_line_names_storage_node_that_is_down(cluster, browser):
     assert browser.count("#diagnosis.ok") == 0
     status = cluster.wait_for_status(lambda status: status["alarms"])
     browser.wait_for_text("#diagnosis", status["alarms"][0]["advice"].replace("`", ""))
+
+
+def test_top_line_shows_three_whole_lines(browser):
+    browser.driver.get((Path(__file__).parents[2] / "web/index.html").as_uri())
+    assert browser.driver.execute_script("""
+        const banner = document.getElementById("diagnosis");
+        banner.innerHTML = "<strong>Alarm</strong>Run <code>talvik</code><strong>Run 1</strong>";
+        return banner.scrollHeight - banner.clientHeight;""") == 0
 
 
 def test_commands_name_their_run_and_their_user(cluster, browser):
@@ -288,3 +311,11 @@ def test_page_of_another_origin_cannot_send_commands(cluster, browser, tmp_path)
     browser.driver.get(origin.replace("127.0.0.1", "rebound.example") + "/v1/status")
     assert "is not a loopback name" in browser.driver.page_source
     assert cluster.wait_for_status(bool)["run"] == 0
+
+
+def test_show_the_records_of_reduced_streams(cluster, browser):
+    cluster.up({"selection.path": [{"name": "jet", "streams": ["scouting"]}],
+                "selection.stream": [{"name": "scouting", "sources": "0", "reduce": "filter"}]})
+    open_console(cluster, browser)
+    cluster.control("start")
+    browser.wait_for_text("#run-totals", "rejected with a record of")

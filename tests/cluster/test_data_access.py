@@ -194,10 +194,16 @@ def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
     copy = ["copy", *remote, "--prune", "--to"]
     assert "is not stopped" in cluster.call(*copy, tmp_path / "early", check=False).stderr
     cluster.control("stop")
-    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
+    first_sequence = cluster.wait_for_status(
+        lambda status: status["state"] == "stopped" and status["settled"])["sequence"]
 
     report = json.loads(cluster.call("audit", *remote, "--json").stdout)
-    assert report == json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    local_report = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    # The manager may commit a notice at any time.
+    last_sequence = cluster.wait_for_status(bool)["sequence"]
+    for audit in (report["audit"], local_report["audit"]):
+        assert first_sequence <= audit.pop("ledger_entries") <= last_sequence
+    assert report == local_report
     outcomes = cluster.call("outcomes", *remote).stdout
     assert len(outcomes.splitlines()) == report["triggered"] + 1
 

@@ -76,7 +76,7 @@ def test_name_each_run_that_a_destination_has_lost(cluster: Cluster, tmp_path: P
 
 
 @pytest.mark.parametrize("arguments", [
-    ["transfer", "tier-0", "root://host/path", "--data", "data"],
+    ["transfer", "tier-0", "https://host/path", "--data", "data"],
     ["transfer", "s3://bucket", "--data", "data"],
     ["copy", "data", "--run", 1, "--to", "s3://bucket"],
     ["export", "data", "--run", 1, "-o", "s3://bucket/run.h5"],

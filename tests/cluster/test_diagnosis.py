@@ -59,8 +59,9 @@ def test_status_and_ledger_agree_on_dead_time_after_a_pause(cluster):
 
 @pytest.mark.parametrize("settings", [
     SMALL_BUFFERS,
-    {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.01}],
-    ids=["busy_filters", "idle_filters"])
+    {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.01},
+    {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.1}],
+    ids=["busy_filters", "idle_filters", "many_filters"])
 @pytest.mark.parametrize("start_time", ["500ms", "2s"])
 def test_blocked_syncs_are_charged_to_storage(cluster, settings, start_time):
     commit_alarms = []
@@ -82,7 +83,9 @@ def test_blocked_syncs_are_charged_to_storage(cluster, settings, start_time):
     assert not commit_alarms or disk.stall_seconds > 1, commit_alarms
     causes, reasons = report["dead_time_by_cause"], report["dead_time_by_reason"]
     host_seconds = min(disk.stall_seconds, reasons.get("etcd", 0) + reasons.get("trigger_disk", 0))
-    assert causes.get("storage", 0) > 0.8 * (sum(causes.values()) - host_seconds)
+    assert causes.get("storage", 0) >= 0.8 * (sum(causes.values()) - host_seconds)
+    # Rejections commit without storage, so 1% of kept events does not always fill the buffers.
+    assert "storage" in causes or settings.get("selection.accept_fraction") == 0.01
 
 
 # With the smaller buffers, the filters get every buffered event, and then return it.
@@ -129,11 +132,14 @@ def test_short_log_stall_does_not_hide_a_paused_readout(cluster):
     assert not status["readouts"][3]["down"]
 
 
-def test_one_small_buffer_is_charged_to_its_readout(cluster):
-    report = cluster.run({"trigger.duration": "3s", "trigger.rate": "1kHz",
+# The buffer causes dead time only if it holds fewer events than arrive until their commit.
+@pytest.mark.parametrize("load", [{"trigger.rate": "1kHz", "manager.commit_interval": "10ms"},
+                                  {"trigger.rate": "4kHz"}])
+def test_one_small_buffer_is_charged_to_its_readout(cluster, load):
+    report = cluster.run({"trigger.duration": "3s", **load,
                           "node": [{"target": "readout:2", "buffer_size": "20kB"}]})
     causes = report["dead_time_by_cause"]
-    assert max(causes, key=causes.get) == "readout:2"
+    assert max(causes, key=causes.get) == "readout:2", causes
 
 
 def test_corrupt_fragments_raise_an_alarm(cluster):
@@ -259,6 +265,7 @@ def test_nearly_full_trigger_disk_raises_an_alarm(cluster):
     cluster.up()
     cluster.down()
     start_with_small_disks(cluster, {}, [], {"trigger-0": 50_000_000})
+    cluster.ignored_alarms = ()
     alarm = wait_for_alarm(cluster, "trigger_disk_filling")
     assert alarm["node"] == "trigger:0" and "0.05 GB free" in alarm["message"]
 

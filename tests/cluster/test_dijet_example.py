@@ -9,11 +9,14 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 
+import numpy
 import pytest
 
 from harness import BINARY, NUMPY2_PYTHON, REPOSITORY, create_host_network
 from node_cluster import NodeCluster, list_nodes
+from run_support import talvik
 from selection_support import (find_alarm, install_library, list_accepted,
                                stop_run)
 
@@ -25,6 +28,13 @@ import sys
 sys.path.insert(0, {str(BINARY.parents[1] / "python")!r})
 import talvik
 for event in talvik.Run(sys.argv[1], 1):
+    soft_pt = event.products["scouting.jets"].view("<f4").reshape(-1, 3)[:, 0]
+    assert ("soft_dijet" in event.paths) == (len(soft_pt) >= 2)
+    if event.outcome == talvik.Outcome.REJECTED:
+        assert event.paths == ["soft_dijet"] and list(event.products) == ["scouting.jets"]
+        assert {MIN_JET_PT_GEV / 2} <= soft_pt[1] < {MIN_JET_PT_GEV}
+        assert all(fragment is None for fragment in event.fragments)
+        continue
     pt = event.products["jets"].view("<f4").reshape(-1, 3)[:, 0]
     assert ("dijet" in event.paths) == (len(pt) >= 2) and pt.min() >= {MIN_JET_PT_GEV}
     assert ("single_jet" in event.paths) == (pt[0] > {2 * MIN_JET_PT_GEV})
@@ -67,14 +77,51 @@ def select_offline(build, event_count):
     return events
 
 
-def check_scenario(cluster, build):
-    cluster.call("run", build / "scenario.toml", "--data", cluster.data_directory,
+def run_scenario(cluster, scenario, *arguments):
+    cluster.call("run", scenario, "--data", cluster.data_directory,
                  "--set", "cluster.readouts=8", "--set", "fragments.max_size=4kB",
                  "--set", "trigger.duration=2s", "--set", "selection.timeout=30s",
                  "--set", "manager.source_timeout=30s",
-                 "--set", f"fragments.parameters.events={SAMPLE}")
+                 "--set", f"fragments.parameters.events={SAMPLE}", *arguments)
+
+
+def check_scenario(cluster, build, *arguments):
+    run_scenario(cluster, build / "scenario.toml", *arguments)
     accepted, event_count = list_accepted(cluster)
     assert accepted == select_offline(build, event_count)
+    assert any("reduced" in row["flags"] for row in cluster.read_outcomes())
+    check_histograms(cluster, event_count)
+    check_playback(cluster, build, *arguments)
+
+
+def check_playback(cluster, build, *arguments):
+    table = cluster.call("playback", "prepare", cluster.data_directory, "--run", 1,
+                         "--stream", "physics", "--to", cluster.directory / "sample").stdout
+    (build / "playback.toml").write_text((build / "scenario.toml").read_text() + table)
+    run_scenario(cluster, build / "playback.toml", *arguments)
+    comparison = json.loads(
+        cluster.call("compare", cluster.data_directory, "--run", 2, "--json").stdout)
+    # The sample has only accepted events, so the same menu accepts all of them.
+    assert comparison["run"]["total"]["kept_hz"] == pytest.approx(comparison["input_rate_hz"])
+    assert comparison["reference"]["total"]["kept_hz"] < comparison["input_rate_hz"]
+
+
+def check_histograms(cluster, event_count):
+    histograms = talvik.load_histograms(cluster.data_directory, 1)
+    assert histograms.event_count == event_count
+    assert histograms.filled_count == histograms["total_et"].values(flow=True).sum() > 0
+    assert histograms.path_cpu_seconds["dijet"] > 0
+    # An event with at least two jets, or a very hard one, is stored with all its jets.
+    events = talvik.Run(cluster.data_directory, 1).read_events(stream="physics")
+    stored_pt = numpy.concatenate([event.products["jets"].view("<f4")[::3] for event in events])
+    jet_pt = histograms["jets/pt"]
+    stored_counts = numpy.histogram(stored_pt, jet_pt.axes[0].edges)[0]
+    is_hard = jet_pt.axes[0].edges[:-1] >= 2 * MIN_JET_PT_GEV
+    # A loaded host can cause a failover, which omits some events.
+    compare = numpy.equal if histograms.is_complete else numpy.less_equal
+    assert compare(jet_pt.values()[is_hard], stored_counts[is_hard]).all()
+    assert jet_pt.values(flow=True).sum() == histograms["jets/eta_phi"].values(flow=True).sum()
+    assert jet_pt.values(flow=True).sum() > 0
 
 
 def check_live_histogram(cluster):
@@ -91,6 +138,7 @@ def check_live_histogram(cluster):
 
 def take_run_across_hosts(cluster, build):
     library, stale_library = build / "libdijet_selection.so", build / "stale/libdijet_selection.so"
+    menu = tomllib.loads((build / "scenario.toml").read_text())["selection"]
     network = create_host_network()
     hosts = [["trigger", "manager", "etcd", "readout"], ["filter:0-1"], ["filter:2-3"],
              ["storage:0-1"], ["storage:2-3"]]
@@ -102,6 +150,7 @@ def take_run_across_hosts(cluster, build):
         "fragments.plugin": build / "libhepmc_source.so", "fragments.max_size": "4kB",
         "fragments.parameters": {"events": SAMPLE}, "selection.accept_fraction": None,
         "selection.plugin": library, "selection.slots": 2,
+        "selection.path": menu["path"], "selection.stream": menu["stream"],
         "selection.parameters": {"min_jet_pt_gev": MIN_JET_PT_GEV}})
     names = list_nodes({"storage_nodes": 4, "readouts": 8, "filters": 3})
     with NodeCluster(BINARY, cluster.config_path, names) as nodes:
@@ -129,6 +178,7 @@ def check_run_across_hosts(cluster, build):
     report = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
     print({name: report[name]
            for name in ("triggered", "accepted", "dead_time_fraction", "latency_ms")})
+    assert report["reduced"] > 0
     expected = select_offline(build, report["triggered"])
     assert list_accepted(cluster)[0] == expected
     for erased_host in ("storage-[01]", "storage-[23]"):
@@ -141,6 +191,8 @@ def check_run_across_hosts(cluster, build):
 
 
 def test_accept_the_same_events_as_the_offline_selection(create_cluster, build):
-    # One test, because the build takes longer than both runs.
+    # One test, because the build takes longer than the runs.
     check_scenario(create_cluster(), build)
+    check_scenario(create_cluster(), build, "--set", "selection.slots=256",
+                   "--set", f"selection.plugin={build}/libdijet_background_selection.so")
     check_run_across_hosts(create_cluster(), build)

@@ -1,4 +1,4 @@
-"""docs/configuration.md lists exactly the keys that the program accepts."""
+"""docs/reference/configuration.md lists exactly the keys that the program accepts."""
 
 import re
 from collections import defaultdict
@@ -9,7 +9,7 @@ from harness import REPOSITORY
 def read_documented_keys():
     """Returns the keys in the first column of each table of the page, by TOML header."""
     keys = defaultdict(set)
-    for paragraph in (REPOSITORY / "docs/configuration.md").read_text().split("\n\n"):
+    for paragraph in (REPOSITORY / "docs/reference/configuration.md").read_text().split("\n\n"):
         if header := re.match(r"\| `(\[+\w+\]+)` \| Default", paragraph):
             for row in paragraph.splitlines()[2:]:
                 keys[header[1]].update(re.findall(r"(\w+)\]*`", row.split("|")[1]))

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import tarfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -81,6 +82,44 @@ def test_wait_while_mount_points_show_the_originals_of_moved_directories(
         members.mount_disk(member, "copy")
     members.wait_for_voters()
     assert len(members.check_log()) == 30
+
+
+@pytest.fixture
+def released_members(tmp_path: Path) -> Iterator[DiskCluster]:
+    """The directories that record_released_etcd.py has recorded with a build of commit 35c09291."""
+    with tarfile.open(Path(__file__).with_name("data") / "etcd-35c09291.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with DiskCluster(tmp_path, LoopbackNetwork()) as cluster:
+        yield cluster
+
+
+def test_adopt_the_directory_of_a_member_that_was_down(released_members: DiskCluster) -> None:
+    released_members.start_all()
+    assert len(released_members.check_log()) == 20
+
+
+@pytest.mark.parametrize("other_disk", ["original", "new"])
+@pytest.mark.parametrize("is_given_up", [False, True])
+def test_adopt_no_original_of_a_moved_directory(
+        released_members: DiskCluster, other_disk: str, is_given_up: bool) -> None:
+    members = released_members
+    for member in (0, 1):
+        members.unmount_disk(member, "copy")
+    members.mount_disk(0, "original")
+    members.format_disk(1) if other_disk == "new" else members.mount_disk(1, "original")
+    members.check_wait(f"etcd:0: {REPLACED}")
+    for member in (0,) if other_disk == "new" else (0, 1):
+        if is_given_up:
+            members.format_disk(member, "--renew")
+        else:
+            members.unmount_disk(member, "original")
+            members.mount_disk(member, "copy")
+    if other_disk == "new" and not is_given_up:
+        # etcd:2 may be an original too, whose copy shares later commits with the lost disk.
+        members.wait_for_message(0, f"etcd:2: {REPLACED}")
+        members.format_disk(2, "--renew")
+    members.wait_for_voters()
+    assert len(members.check_log()) == (10 if is_given_up else 20)
 
 
 def test_start_after_two_mounts_have_returned(members: DiskCluster) -> None:

@@ -150,7 +150,7 @@ def test_wait_for_unreachable_readout(cluster, action, keys):
 def test_list_restarted_readout_as_missing_until_it_rejoins(cluster):
     launcher = cluster.start_run({**LONG_RUN, "restart.delay": "300ms"})
     before = cluster.wait_for_events()
-    cluster.signal_node("readout:2", signal.SIGKILL)
+    cluster.kill_readout_with_buffer("readout:2")
     cluster.wait_for_status(lambda status: status["incomplete"] > 0)
     rejoined = cluster.wait_for_events(500)
     cluster.wait_for_status(lambda status: status["decided_below"] > rejoined["triggered"] + 100)

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 import pytest
 
 from control_api import OPENER, get_active_origin, request_from_active_manager
-from harness import BINARY, count_decided, create_fault, wait_until
+from harness import BINARY, HOST_ALARMS, count_decided, create_fault, wait_until
 from stall_probe import probe_disk, probe_processor
 from test_udp_detector import stop_run
 
@@ -23,11 +23,11 @@ SWITCHED = {"selection.plugin": BINARY.parents[1] / "lib/talvik/tests/libswitche
             "selection.accept_fraction": None}
 SLOW_SELECTION = {"selection.slots": 1, "selection.extra_time": "10ms",
                   "selection.extra_time_mode": "sleep"}
+KEEP_ALL = {"selection.accept_fraction": 1}  # Without storage, only kept events fill the buffers.
 FAULT_SECONDS = 2
 # A loaded test machine really does stall healthy processes for a moment.
 MAX_HEALTHY_SHARE = 0.15
 LOAD_ALARMS = ("busy", "readout_lag")
-HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share the disk.
 STARTUP_ALARMS = r"\w+_(unreachable|down|absent|unavailable|unknown|unchecked)|no_filter"
 # What a stall of the host itself causes: reasons of dead time, and messages of the alarm `stall`.
 PROCESSOR_SYMPTOMS = r"\w+_cpu|selection", "the processor of|a selection that does not return"
@@ -213,7 +213,7 @@ ROWS = {
     "trigger_io_error": Row("trigger_disk", "trigger:0", create_faults("io_error", "trigger"),
                             alarm="trigger_disk_unwritable"),
     "storage_io_error": Row("storage", "storage:1", create_faults("io_error", "storage:1"),
-                            alarm="disk_unwritable"),
+                            KEEP_ALL, alarm="disk_unwritable"),
     "clock_steps": Row(None, faults=[
         *create_faults("clock_step", "trigger", "readout:2", "storage:1", step="1h"),
         *create_faults("clock_step", "manager", "filter:1", step="-1h")]),
@@ -231,7 +231,7 @@ ROWS = {
                              create_faults("slow_sync", "storage:1", delay="2s")),
     "full_storage_disk": Row("storage", "storage:1", create_faults("full_disk", "storage:1"),
                              alarm="disk_unwritable"),
-    "paused_storage": Row("storage", "storage:1", create_faults("pause", "storage:1")),
+    "paused_storage": Row("storage", "storage:1", create_faults("pause", "storage:1"), KEEP_ALL),
 }
 
 

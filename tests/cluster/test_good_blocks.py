@@ -18,8 +18,8 @@ import talvik  # noqa: E402
 def compute_rate_hz(path, **limits):
     """Runs the recipe of the manual."""
     recipe = {}
-    exec(re.search(r"```python\n(.*?)```", (REPOSITORY / "docs/luminosity.md").read_text(),
-                   re.DOTALL)[1], recipe)
+    text = (REPOSITORY / "docs/reference/luminosity.md").read_text()
+    exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], recipe)
     return recipe["compute_rate_hz"](path, 1, "jet", **limits)
 
 

@@ -98,7 +98,7 @@ def test_refuse_nodes_with_other_shared_settings(cluster):
     assert not status["readouts"][2]["connected"] and not status["ready"]
 
 
-def test_refuse_node_of_other_build(cluster, monkeypatch):
+def test_admit_other_build_of_same_cluster_version(cluster, monkeypatch):
     commit = re.search(r"commit ([^)]+)", cluster.call("--version").stdout)[1]
     other_commit = "f" * len(commit)
     program = cluster.directory / "bin/talvik"
@@ -111,9 +111,8 @@ def test_refuse_node_of_other_build(cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr("harness.BINARY", program)
         cluster.spawn(*get_node_arguments("filter:1", cluster.config_path))
-    message = wait_for_refusal(cluster, "filter:1")
-    assert commit in message and other_commit in message
-    assert not cluster.get_status()["filters"][1]["connected"]
+    wait_until(lambda: cluster.get_status()["filters"][1]["connected"])
+    assert cluster.get_status()["refused_nodes"] == []
 
 
 def test_name_address_of_peer_with_other_wire_version(cluster):

@@ -6,10 +6,10 @@ import subprocess
 
 import pytest
 
-from harness import create_fault, create_host_network, wait_until
+from harness import create_fault, wait_until
 
 
-@pytest.mark.xfail(strict=False, reason="7.10: a missed last trigger looks like a late fragment")
+@pytest.mark.xfail(strict=False, reason="a missed last trigger looks like a late fragment")
 def test_resync_at_once_after_missed_last_trigger(cluster, detector):
     cluster.up({**detector.start("--miss-trigger", 2, 0, rate_hz=0.5),
                 "manager.source_timeout": "1min"})
@@ -19,7 +19,7 @@ def test_resync_at_once_after_missed_last_trigger(cluster, detector):
     wait_until(lambda: detector.count_rows("reset"), 5)
 
 
-@pytest.mark.xfail(strict=False, reason="13.20: hardware that does not answer may still fire")
+@pytest.mark.xfail(strict=False, reason="hardware that does not answer may still fire")
 def test_stop_run_while_hardware_does_not_answer(cluster, detector):
     cluster.up({**detector.start(), "manager.source_timeout": "1s"})
     cluster.control("start")
@@ -29,7 +29,7 @@ def test_stop_run_while_hardware_does_not_answer(cluster, detector):
     wait_until(lambda: (cluster.get_status() or {}).get("state") == "stopped", 5)
 
 
-@pytest.mark.xfail(strict=False, reason="13.20: the run clock cannot follow every step")
+@pytest.mark.xfail(strict=False, reason="the run clock cannot follow such a step")
 @pytest.mark.parametrize("time_s, step_s", [(0.5, 10_000), (3, -2)])
 def test_continue_run_after_large_step_of_hardware_clock(cluster, detector, time_s, step_s):
     cluster.up(detector.start("--step-clock", time_s, step_s))
@@ -39,18 +39,7 @@ def test_continue_run_after_large_step_of_hardware_clock(cluster, detector, time
     wait_until(lambda: detector.count_rows("trigger") > trigger_count + 1000, 5)
 
 
-@pytest.mark.xfail(strict=False, reason="13.8: a new node takes the port of an unlisted aggregator")
-def test_restart_no_aggregator_at_a_reload(cluster):
-    host = {"address": f"{create_host_network()}.2", "data_directory": cluster.data_directory,
-            "nodes": ["trigger", "manager", "etcd", "readout", "filter", "storage"]}
-    settings = {"cluster.aggregators": 1, "cluster.storage_nodes": 2, "host": [host]}
-    cluster.call("up", cluster.write_scenario(settings))
-    process_id = cluster.find_node("aggregator:0")
-    cluster.call("reload", cluster.write_scenario({**settings, "cluster.storage_nodes": 3}))
-    assert cluster.find_node("aggregator:0") == process_id
-
-
-@pytest.mark.xfail(strict=False, reason="12.13: a loopback cluster has no credentials")
+@pytest.mark.xfail(strict=False, reason="a loopback cluster has no credentials")
 def test_refuse_etcd_client_without_credentials(cluster):
     cluster.up({"cluster.etcd_members": 1})
     arguments = " ".join(" ".join(row) for row in cluster.find_processes().values())
@@ -59,7 +48,7 @@ def test_refuse_etcd_client_without_credentials(cluster):
     assert subprocess.run(command, capture_output=True, timeout=30).returncode != 0
 
 
-@pytest.mark.xfail(strict=False, reason="14.12: a short delay of all readouts may be the network's")
+@pytest.mark.xfail(strict=False, reason="a short delay of all readouts may be the network's")
 def test_report_short_lag_that_all_readouts_share(cluster):
     cluster.start_run({"trigger.rate": "50Hz", "trigger.duration": "2h"},
                       [create_fault("delay_responses", "readout", length="1h", delay="70ms")])

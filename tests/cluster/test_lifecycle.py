@@ -140,3 +140,12 @@ def test_bench_reports_only_confirmed_rate(cluster):
     assert report["rated_rate_hz"] == (probes[-1]["rate_hz"] if pass_count >= 2 else 0)
     assert result.returncode == (0 if report["rated_rate_hz"] else 1)
     assert not list(cluster.data_directory.iterdir())
+
+
+def test_choose_other_ports_for_a_second_cluster(create_cluster):
+    clusters = [create_cluster(), create_cluster()]
+    for cluster in clusters:
+        cluster.up({"cluster.base_port": None})
+    origins = [cluster.wait_for_status(lambda status: status["ready"])["managers"]
+               for cluster in clusters]
+    assert not set(origins[0]) & set(origins[1])

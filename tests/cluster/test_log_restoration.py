@@ -218,9 +218,25 @@ def test_keep_both_copies_of_events_whose_commit_is_lost(cluster):
     cluster.audit()
 
 
-@pytest.mark.xfail(strict=False, reason="no disk has the commits that no storage node archived")
-def test_keep_outcomes_of_events_whose_commit_is_lost(cluster):
-    assert lose_unarchived_commits(cluster) <= list_accepted_events(cluster)
+def test_report_events_whose_commit_is_lost(cluster):
+    lost_events = lose_unarchived_commits(cluster)
+    outcomes = {int(row["event"]): row["outcome"] for row in cluster.read_outcomes(1)}
+    assert {outcomes[event] for event in lost_events} == {"incomplete"}
+
+    report = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    run = report["runs"][0]
+    assert run["operator_actions"][-1]["command"] == "restore-log"
+    warnings = [warning for warning in report["audit"]["warnings"] if "restore-log" in warning]
+    assert len(warnings) == 1 and "run=1:" in warnings[0] and "unrecorded/" in warnings[0]
+
+    lost_blocks = {block["luminosity_block"] for block in run["luminosity_blocks"]
+                   if any(0 <= event - block["first_event"] < block["triggered"]
+                          for event in lost_events)}
+    good_blocks = json.loads(cluster.call("good-blocks", cluster.data_directory,
+                                          "--max-dead-time", 1, "--max-uncertainty", 1).stdout)
+    assert lost_blocks and good_blocks["2"]
+    assert not any(first <= block <= last for first, last in good_blocks.get("1", [])
+                   for block in lost_blocks)
 
 
 def test_restore_without_a_retired_storage_node(cluster):

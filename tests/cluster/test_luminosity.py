@@ -163,8 +163,8 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
     assert blocks["live_time_ns"][is_good] == pytest.approx(live_times_ns[is_good], rel=0.002)
 
     recipe = {}
-    exec(re.search(r"```python\n(.*?)```", (REPOSITORY / "docs/luminosity.md").read_text(),
-                   re.DOTALL)[1], recipe)
+    text = (REPOSITORY / "docs/reference/luminosity.md").read_text()
+    exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], recipe)
     rate_hz, error_hz = recipe["compute_rate_hz"](stream, 1, PATH)
     expected_hz = trigger_counts[is_good].sum() / live_times_ns[is_good].sum() * 1e9
     print(f"{rate_hz=:.1f} {error_hz=:.1f} {expected_hz=:.1f} flags={blocks['quality_flags']}")

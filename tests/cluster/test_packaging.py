@@ -39,7 +39,8 @@ def extract_package(directory):
 def test_installed_program_takes_a_run(cluster, install):
     location, prefix = install(cluster.directory)
     for path in ("include/talvik/plugin.h", "lib/talvik/libtalvik_preload.so",
-                 "share/talvik/monitoring/alerts.yml", "share/doc/talvik/docs/deployment.md"):
+                 "share/talvik/monitoring/alerts.yml", "share/doc/talvik/CHANGELOG.md",
+                 "share/doc/talvik/docs/guides/deployment.md"):
         assert (location / path).is_file()
     unit = (location / "lib/systemd/system/talvik.service").read_text()
     assert f"ExecStart={prefix}/bin/talvik up " in unit

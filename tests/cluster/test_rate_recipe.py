@@ -1,4 +1,4 @@
-"""The recipe of docs/luminosity.md with trigger types, and with absent or damaged stream files."""
+"""The recipe of docs/reference/luminosity.md with trigger types, and absent or damaged files."""
 
 import json
 import os
@@ -26,7 +26,7 @@ SHORT_BLOCKS = {"trigger.luminosity_block": "250ms", "trigger.rate": 200}
 
 
 def compute_rate_hz(directory: Path) -> float:
-    text = (REPOSITORY / "docs/luminosity.md").read_text()
+    text = (REPOSITORY / "docs/reference/luminosity.md").read_text()
     namespace = {}
     exec(re.search(r"```python\n(.*?)```", text, re.DOTALL)[1], namespace)
     return namespace["compute_rate_hz"](directory, 1, PATH, max_dead_time=1)[0]

@@ -1,5 +1,6 @@
 """`talvik replay` decides as the run did, unless an option says otherwise."""
 
+import csv
 import json
 import re
 
@@ -41,6 +42,20 @@ def test_refuse_another_version_of_the_same_library(cluster, replay_run):
     cluster.environment["TALVIK_TEST_REVISED"] = "1"
     result = replay_run()
     assert result.returncode == 2 and 'here it has version="2"' in result.stderr
+
+
+def test_give_an_error_only_to_the_events_that_end_the_worker(cluster, tmp_path):
+    cluster.run({"selection.accept_fraction": 1})
+    # Values of Script: abort twice in a row, exit, SIGKILL, and overwrite the task queue.
+    scripts = [[3, 2], [4, 2], [9, 4], [14, 5], [20, 11]]
+    result = cluster.call(
+        "replay", cluster.data_directory, "--run", 1, "--end-event", 30,
+        "--plugin", find_plugin("scripted_selection"), "--set",
+        f'selection.parameters={{directory = "{tmp_path}", scripts = {scripts}}}', check=False)
+    rows = list(csv.DictReader(result.stdout.splitlines()))
+    assert [int(row["event"]) for row in rows] == list(range(30))
+    assert [int(row["event"]) for row in rows if row["replay_paths"] == "selection_error"] == [
+        event for event, _ in scripts]
 
 
 def parse_parameters(output):

@@ -1,9 +1,13 @@
 """Filters and `talvik replay` resolve a selection's libraries alike, and notice other builds."""
 
+import contextlib
 import json
+import mmap
 import os
+import shutil
 import signal
 import subprocess
+import tempfile
 
 import pytest
 
@@ -304,6 +308,63 @@ def test_give_no_verdict_from_changed_selection_file(cluster, model_settings, ch
     cluster.wait_for_status(lambda status: all(node["slots"] for node in status["filters"]))
     stop_run(cluster)
     check_verdicts(cluster, 0)
+
+
+@pytest.fixture(params=["disk", "tmpfs", "tmpfs_mapped_later", "overlay"])
+def check_write_through_mapping(request, cluster):
+    """Returns a function that stores `new_value` at `offset` of `path`, during a run."""
+    def create_directory():
+        if request.param != "overlay":
+            return stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        return request.getfixturevalue("mounts").mount_memory_overlay(cluster.directory / "layers")
+
+    def check_write(settings, path, offset, new_value):
+        original = path.with_name("original")
+        original.write_bytes(path.read_bytes())
+        if request.param != "disk":
+            target = shutil.move(path, create_directory())
+            path.symlink_to(target)
+
+        def map_file():
+            with path.open("r+b") as file:
+                return stack.enter_context(mmap.mmap(file.fileno(), 0))
+
+        mapping = None
+        if request.param != "tmpfs_mapped_later":
+            mapping = map_file()
+            mapping[offset] = mapping[offset]  # The page is dirty before `up`.
+        cluster.up({**settings, "trigger.duration": None})
+        cluster.control("start")
+        cluster.wait_for_events(200)
+        mapping = mapping or map_file()
+        assert mapping[offset] != new_value  # On tmpfs, this read makes the page writable.
+        mapping[offset] = new_value
+        end_event = cluster.get_status()["triggered"] + 2000
+        cluster.wait_for_status(lambda status: status["decided_below"] > end_event or all(
+            node["menu_error"] for node in status["filters"]))
+        original.replace(path)
+        cluster.wait_for_status(lambda status: all(node["slots"] for node in status["filters"]))
+        stop_run(cluster)
+        check_verdicts(cluster, 0)
+
+    with contextlib.ExitStack() as stack:
+        yield check_write
+
+
+def test_give_no_verdict_from_selection_file_written_through_mapping(
+        cluster, model_settings, check_write_through_mapping):
+    check_write_through_mapping(model_settings, cluster.directory / "model", 0, ord("1"))
+
+
+def test_give_no_verdict_from_dependency_written_through_mapping(
+        cluster, check_write_through_mapping):
+    # A constant stays in a page of the file. The selection reads its first element.
+    helper = compile_library(cluster.directory / "site/libhelper.so",
+                             "const int remainder_value[] = {0, 0x4b52414d};",
+                             "-Wl,-soname,libhelper.so")
+    check_write_through_mapping(
+        create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}"), helper,
+        helper.read_bytes().index(b"\0\0\0\0MARK"), 1)
 
 
 def test_take_changed_selection_file_only_by_a_command(cluster, model_settings):

@@ -1,6 +1,8 @@
 """Failure domains, lost copies and full disks."""
 
 import contextlib
+import csv
+import io
 import json
 import random
 import shutil
@@ -12,6 +14,9 @@ from harness import BINARY, create_fault, wait_until
 from node_cluster import NodeCluster, list_nodes
 
 OTHER_NODES = ["trigger", "manager", "etcd", "readout", "filter"]
+MANAGERS = ["manager:0", "manager:1", "manager:2"]
+SEPARATE_DOMAINS = [{"target": f"storage:{index}", "failure_domain": f"disk{index}"}
+                    for index in range(2)]
 
 
 def create_hosts(*node_lists):
@@ -82,27 +87,65 @@ def test_separate_copies_that_were_written_to_one_host(cluster, start_hosts):
     cluster.audit()
 
 
-def test_join_domains_by_rolling_restart(cluster, start_hosts):
-    domains = [{"target": f"storage:{index}", "failure_domain": f"disk{index}"}
-               for index in range(2)]
-    with start_hosts({"node": domains}) as nodes:
+def join_domains(cluster, nodes, restarted_nodes):
+    """Moves storage:1 into the domain of storage:0 in the file, and restarts `restarted_nodes`."""
+    cluster.config_path.write_text(cluster.config_path.read_text().replace("disk1", "disk0"))
+    for node in restarted_nodes:
+        nodes.kill_node(node)
+        nodes.start_node(node)
+
+
+def stop_and_separate_copies(cluster):
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
+    wait_until(lambda: spans_hosts(list_holders(cluster)))
+    cluster.wait_for_status(lambda status: status["settled"])
+
+
+def test_join_domains_by_restarting_the_managers_first(cluster, start_hosts):
+    def has_joined_holders(first_event):
+        # The exit status is 1 while the run is open.
+        text = cluster.call("outcomes", cluster.data_directory, "--run", 1, check=False).stdout
+        return any(int(row["event"]) >= first_event
+                   and sorted(row["storage_nodes"].split()) == ["0", "1"]
+                   for row in csv.DictReader(io.StringIO(text)))
+
+    with start_hosts({"node": SEPARATE_DOMAINS}) as nodes:
+        cluster.control("start")
+        cluster.wait_for_events()
+        join_domains(cluster, nodes, MANAGERS)
+        # With the old file, the filters write some batches to the joined domain alone, and the
+        # storage nodes leave them there.
+        first_event = cluster.wait_for_events(1000)["triggered"]
+        wait_until(lambda: has_joined_holders(first_event))
+        join_domains(cluster, nodes, ["storage:0", "storage:1"])
+        cluster.wait_for_events()
+        stop_and_separate_copies(cluster)
+    cluster.audit()
+
+
+def test_join_the_only_two_live_domains(cluster, start_hosts):
+    def has_single_copies(status):
+        return "single_copy" in [alarm["code"] for alarm in status["alarms"]]
+
+    with start_hosts({"node": SEPARATE_DOMAINS}) as nodes:
         for index in (2, 3):
             nodes.kill_node(f"storage:{index}")
         cluster.control("start")
         cluster.wait_for_events()
-        cluster.config_path.write_text(cluster.config_path.read_text().replace("disk1", "disk0"))
-        for node in ("storage:0", "storage:1", "manager:0", "manager:1", "manager:2"):
-            nodes.kill_node(node)
-            nodes.start_node(node)
+        join_domains(cluster, nodes, ["storage:0", "storage:1"])
         # The filters have the old file, and write every batch to the joined domain.
         cluster.wait_for_events(1000)
-        cluster.wait_for_status(
-            lambda status: "single_copy" in [alarm["code"] for alarm in status["alarms"]])
-        cluster.control("stop")
+        cluster.wait_for_status(has_single_copies)
+        # With the new file, the managers hold back the kept events until a second domain is up.
+        join_domains(cluster, nodes, MANAGERS)
+        cluster.wait_for_status(lambda status: has_single_copies(status) and any(
+            alarm["code"] == "stall" and alarm["node"] in ("storage:2", "storage:3")
+            for alarm in status["alarms"]))
         for index in (2, 3):
             nodes.start_node(f"storage:{index}")
-        wait_until(lambda: spans_hosts(list_holders(cluster)))
-        cluster.wait_for_status(lambda status: status["settled"])
+        cluster.wait_for_status(lambda status: all(node["up"] for node in status["storage_nodes"]))
+        stop_and_separate_copies(cluster)
     cluster.audit()
 
 

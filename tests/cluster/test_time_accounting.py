@@ -36,7 +36,10 @@ def test_charge_wait_after_cold_start_to_hung_storage_node(cluster):
 def test_name_filter_that_holds_a_slow_event(cluster):
     cluster.start_run({"trigger.duration": "2h", "selection.hang_events": [100],
                        "selection.timeout": "1h", "selection.slots": 4})
-    status = cluster.wait_for_status(lambda status: status["oldest_event_age_s"] > 3)
+    # A stall of the host suspends the alarm, while its backlog drains or the manager listens again.
+    status = cluster.wait_for_status(
+        lambda status: status["oldest_event_age_s"] > 3 and not status["draining_events"]
+        and "health_unknown" not in [alarm["code"] for alarm in status["alarms"]])
     alarm = next(alarm for alarm in status["alarms"] if alarm["code"] == "stall")
     assert f"{alarm['node']} holds an event whose selection has not ended" in alarm["message"]
 
@@ -68,6 +71,8 @@ def test_reject_block_whose_start_no_clock_has_measured(cluster):
     result = cluster.call("good-blocks", cluster.data_directory, "--max-dead-time", 1,
                           "--max-uncertainty", 1)
     assert json.loads(result.stdout)["1"][0][0] > 0
+    audit = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)["audit"]
+    assert any("no continuous clock" in warning for warning in audit["warnings"])
 
 
 def test_stop_hardware_after_restoration_with_a_slow_clock(cluster, detector, monkeypatch):

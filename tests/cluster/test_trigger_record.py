@@ -45,6 +45,18 @@ def query_event(cluster, *options):
     return json.loads(cluster.call("event", 1, 5, "--json", *options).stdout)
 
 
+def test_warn_of_a_damaged_file_of_the_trigger_that_has_an_intact_copy(cluster):
+    take_run(cluster)
+    warning = "trigger:0: its file of the trigger record run-000001/block-000001.tvt is damaged"
+    assert "is damaged" not in cluster.call("audit", cluster.data_directory).stdout
+    path = cluster.data_directory / "trigger-0/run-000001/block-000001.tvt"
+    contents = path.read_bytes()
+    for damaged_contents in (contents[:-1] + bytes([contents[-1] ^ 1]), contents[:-1], b""):
+        path.write_bytes(damaged_contents)
+        output = cluster.call("audit", cluster.data_directory).stdout
+        assert warning in output and output.count("is damaged") == 1
+
+
 def test_keep_times_and_types_after_replacing_the_trigger_disk(cluster, tmp_path):
     expected = take_run(cluster)
     shutil.rmtree(cluster.data_directory / "trigger-0")
@@ -127,6 +139,13 @@ def make_unreadable(path):
     return original_path
 
 
+def make_readable(path):
+    """Reverts `make_unreadable` atomically, because an absent `path` would count as lost."""
+    link = path.with_name("link")
+    link.symlink_to("original")
+    link.replace(path)
+
+
 def test_replace_an_unreadable_copy(cluster):
     take_run(cluster)
     path = cluster.data_directory / "storage-0/triggers/run-000001/block-000000.tvt"
@@ -156,7 +175,7 @@ def test_stay_unsettled_while_the_only_copy_is_unreadable(cluster):
     shutil.rmtree(cluster.data_directory / "trigger-0")
     shutil.rmtree(cluster.data_directory / "storage-0/triggers")
     path = cluster.data_directory / "storage-1/triggers/run-000001"
-    original_path = make_unreadable(path)
+    make_unreadable(path)
     cluster.up(SETTINGS)
     cluster.control("start")
     cluster.wait_for_status(lambda status: status["luminosity_blocks"] >= 2)
@@ -167,8 +186,7 @@ def test_stay_unsettled_while_the_only_copy_is_unreadable(cluster):
         lambda status: "trigger_record_uncopied" in [alarm["code"] for alarm in status["alarms"]])
     assert not status["settled"]
 
-    path.unlink()
-    path.symlink_to(original_path)
+    make_readable(path)
     wait_until(lambda: list_files(cluster.data_directory / "storage-0/triggers") == names)
     cluster.wait_for_status(lambda status: status["settled"])
 
@@ -253,7 +271,7 @@ def test_keep_healthy_sources_if_trigger_disk_is_lost_while_a_readout_is_down(cl
     report = cluster.run(
         {"trigger.duration": "8s", "trigger.lookahead": "1s", "manager.source_timeout": "3s"},
         [create_fault("restart", "trigger", "2s", "1s", disk="empty"),
-         create_fault("restart", "readout:1", "2500ms", "5s")])
+         create_fault("restart", "readout:1", "2500ms", "5s", disk="empty")])
     assert set(report["missing_sources"]) <= {"1"}
 
 
@@ -263,7 +281,7 @@ def test_report_an_uncopied_earlier_run_during_a_run(cluster):
     for name in ("trigger-0", "storage-0/triggers"):
         shutil.rmtree(cluster.data_directory / name)
     path = cluster.data_directory / "storage-1/triggers/run-000001"
-    original_path = make_unreadable(path)
+    make_unreadable(path)
     cluster.up(SETTINGS)
     cluster.control("start")
     cluster.wait_for_events(100)
@@ -272,8 +290,7 @@ def test_report_an_uncopied_earlier_run_during_a_run(cluster):
         return find_alarm(cluster.wait_for_status(bool), "trigger_record_uncopied")
 
     assert "storage:0" in wait_until(get_alarm, timeout=40)["message"]
-    path.unlink()
-    path.symlink_to(original_path)
+    make_readable(path)
     wait_until(lambda: not get_alarm())
     assert list_files(cluster.data_directory / "storage-0/triggers") == names
 
@@ -342,9 +359,10 @@ def test_report_an_uncopied_run_as_soon_as_its_holder_returns(cluster):
         cluster.wait_for_status(lambda status: status["storage_nodes"][1]["up"])
         wait_for_uncopied_record(cluster, True)
     finally:
-        with open(fifo_path, "r+b", buffering=0):
-            fifo_path.unlink()
-    cluster.wait_for_status(lambda status: status["settled"])
+        # The FIFO moves first, because the copy replaces it as soon as the pass continues.
+        writer = fifo_path.rename(cluster.directory / "fifo").open("r+b", buffering=0)
+    with writer:
+        cluster.wait_for_status(lambda status: status["settled"])
     assert list_files(fifo_path.parents[1]) == names
 
 
@@ -448,10 +466,11 @@ def test_retire_no_run_while_a_retired_node_may_have_its_trigger_record(
     for name in ("trigger-0", "storage-0/triggers", "storage-1/triggers"):
         shutil.rmtree(cluster.data_directory / name / "run-000001")
     held_path = cluster.data_directory / "storage-2/triggers/run-000001"
-    hidden_path = held_path.rename(cluster.directory / "hidden")
+    original_path = make_unreadable(held_path)  # Keeps the launcher from releasing the node.
     cluster.up(settings)
     cluster.kill_nodes("storage:2")
-    hidden_path.rename(held_path)
+    held_path.unlink()
+    original_path.rename(held_path)
     destination = cluster.directory / "tier-0"
     cluster.call("format", "--destination", destination)
     transfer = ["transfer", destination, "--config", cluster.config_path, "--run", 1, "--prune",
@@ -502,3 +521,15 @@ def test_query_event_whose_record_only_one_storage_node_has(cluster: Cluster) ->
         assert round(event["trigger_time_s"] * 1e9) == expected["trigger_time_ns"][5]
         shutil.copytree(moved, directory, dirs_exist_ok=True)
         shutil.rmtree(moved)
+
+
+def test_declare_no_record_lost_while_its_block_is_open(cluster: Cluster) -> None:
+    cluster.up({**SETTINGS, "trigger.luminosity_block": "1h"})
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    (path,) = cluster.data_directory.glob("trigger-0/**/run-000001/*.tvt")
+    moved = path.rename(cluster.directory / "moved")
+    event = query_event(cluster, "--config", cluster.config_path)
+    assert "trigger_record_lost" not in event["flags"] and "trigger_time_s" not in event
+    moved.rename(path)
+    assert query_event(cluster, "--config", cluster.config_path)["trigger_time_s"] > 0

@@ -102,7 +102,7 @@ def test_take_the_example_run_with_datagram_loss(cluster, detector):
 
 def test_keep_credit_for_physics_while_large_events_wait(cluster, detector):
     # The buffer has room for 50 calibration fragments.
-    cluster.up({**start_example(detector), "readout.buffer_size": "3MB",
+    cluster.up({**start_example(detector), "readout.buffer_size": "3MB", "trigger.duration": None,
                 "trigger.type": [{"id": 1}, {"id": 2}, {"id": 3},
                                  {"id": CALIBRATION, "max_in_flight": 3}]})
     cluster.control("start")

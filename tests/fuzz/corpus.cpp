@@ -1,4 +1,5 @@
 #include "fuzz/corpus.h"
+#include "format/histogram_file.h"
 
 #include <elf.h>
 #include <spdlog/spdlog.h>
@@ -16,8 +17,8 @@
 #include "wire/frame_header.h"
 #include "wire/manager_messages.h"
 #include "wire/packed_times.h"
+#include "wire/pool_messages.h"
 #include "wire/pull_messages.h"
-#include "wire/relay_messages.h"
 #include "wire/storage_messages.h"
 
 namespace talvik::fuzz {
@@ -121,6 +122,9 @@ Bytes append_rare_messages(Bytes history, const Message& message) {
     append_step(history, other, Succession{1});
     append_step(history, other, StandbyConnections{{kTriggerId}});
     append_step(history, {Role::kFilter, 0}, ReadoutContacts{{0}, {1}});
+  } else if (message.receiver.role == Role::kFilter &&
+             (peer.role == Role::kFilter || message.type == PoolLayout::kType)) {
+    append_step(history, peer, PoolProbe{});
   } else if (peer.role == Role::kManager) {
     append_step(history, peer, WitnessRequest{});
   }
@@ -155,35 +159,19 @@ void add_messages(const SimulatedRun& run, Corpus& corpus) {
     append_frame(stream, message.type, message.body, message.payload);
     corpus.emplace("event_file", message.payload);
   }
-  check_coverage(std::ranges::any_of(histories,
-                                     [](const auto& entry) {
-                                       return entry.second.types.contains(MessageType::kReportEnd);
-                                     }),
-                 "ReportEnd");
+  using enum MessageType;
+  for (const MessageType type : {kReportEnd, kPoolLayout, kSlotOffer, kSlotDemand, kSlotGrant,
+                                 kSelectionTask, kSelectionResult}) {
+    const auto has_type = [&](const auto& entry) { return entry.second.types.contains(type); };
+    check_coverage(std::ranges::any_of(histories, has_type),
+                   fmt::format("message of type={}", static_cast<int>(type)));
+  }
   corpus.emplace("wire", stream);
   corpus.emplace("wire", encode(pack_times(std::vector<Duration>{25ns, 9us, 10us, 80us})));
   Encoder datagram(corpus.emplace("wire", Bytes())->second);
   datagram.write_bytes(
       view_object(DatagramHeader{.body_size = 2, .payload_offset = 1, .total_payload_size = 9}));
   datagram.write_bytes(view_text("123456"));
-}
-
-void add_relay_messages(Corpus& corpus) {
-  constexpr NodeId kFilter{Role::kFilter, 0};
-  constexpr NodeId kManager{Role::kManager, 0};
-  constexpr NodeId kAggregator{Role::kAggregator, 0};
-  for (const NodeId receiver : {kFilter, kManager, kAggregator}) {
-    Bytes input = encode(receiver);
-    append_step(input, kFilter, RelayOffer{1});
-    for (const NodeId peer : {kAggregator, kFilter, kManager}) {
-      append_step(input, peer, Witness{});
-      for (const auto kind :
-           {RelayFrame::kProbe, RelayFrame::kEcho, RelayFrame::kData, RelayFrame::kAcknowledgement})
-        append_step(input, peer,
-                    RelayBatch{{{0, 1, kind, 1, 0, Witness::kType, encode(Witness{})}}});
-    }
-    corpus.emplace("relay", input);
-  }
 }
 
 // A filter once divided by the source count of the second status.
@@ -249,6 +237,9 @@ void add_menus(Corpus& corpus) {
   }
   append_product(corpus.emplace("menu", Bytes())->second, {"jets", view_text("12345")});
   corpus.emplace("menu", pack_path_counts(std::vector<PathCount>{{300, 2}, {}, {1, 1}}));
+  const HistogramLayout layout{{{"map", "", {{"x", 2, 0, 1}, {"y", 1, 0, 0, {0, 1}}}}}, {"jet"}};
+  corpus.emplace("transferred_files",
+                 encode_histogram_file(1, 0, layout, {{3, 1}, {{0, 2, 4, 1}, {0, 1}}}));
   const Elf64_Ehdr header{.e_phoff = sizeof header, .e_phnum = 2};
   const std::array<Elf64_Phdr, 2> segments{
       {{.p_type = PT_LOAD, .p_filesz = 4096},
@@ -293,7 +284,6 @@ Corpus create_corpus() {
   Corpus corpus = create_etcd_corpus();
   corpus.merge(create_transfer_corpus());
   add_messages(run, corpus);
-  add_relay_messages(corpus);
   add_lost_source_count(corpus);
   add_files(run, corpus);
   add_checkpoints(run.checkpoint, corpus);

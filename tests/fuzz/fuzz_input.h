@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
 
 namespace talvik::fuzz {
 
-/// An input of the node or relay target is a NodeId, then any number of these.
+/// An input of the node target is a NodeId, then any number of these.
 struct Step {
   uint8_t delay_ms = 0;
   NodeId peer;
@@ -23,8 +23,11 @@ struct Step {
 
 inline simulation::ClusterSettings get_settings() {
   return {{"cluster.readouts=2", "cluster.managers=2", "trigger.rate=100Hz",
-           "readout.buffer_size=4kB", "storage.timeout=200ms"},
-          {.max_payload_size = 16, .accept_fraction = 0.1, .has_trigger_types = true}};
+           "readout.buffer_size=4kB", "storage.timeout=200ms", "selection.slots=1"},
+          {.max_payload_size = 16,
+           .accept_fraction = 0.1,
+           .event_selection_time = 15ms,
+           .has_trigger_types = true}};
 }
 
 inline const Config& get_config() {

@@ -47,7 +47,9 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
 
  private:
   bool is_peer(NodeId peer) const {
-    return get_config().nodes.contains(peer) && (should_dial(id_, peer) || should_dial(peer, id_));
+    const bool is_in_pool = id_.role == Role::kFilter && peer.role == Role::kFilter && peer != id_;
+    return get_config().nodes.contains(peer) &&
+           (should_dial(id_, peer) || should_dial(peer, id_) || is_in_pool);
   }
 
   void deliver_message(const Step& step, Time now) {
@@ -83,7 +85,7 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
   void observe_trigger(SourceId, const talvik_trigger&) override {}
   void observe_fragment(SourceId, const talvik_trigger&) override {}
   void check_context(RunNumber, EventNumber, uint16_t, const EventContext&) override {}
-  void check_event(RunNumber, EventNumber, std::span<const FragmentHeader* const>) override {}
+  void check_input(RunNumber, EventNumber, std::span<const FragmentHeader* const>) override {}
 
   NodeId id_;
   Simulator simulator_{0, false};

@@ -1,8 +1,9 @@
-// A stream file, a run summary, or one of the text files of a destination.
+// A stream file, a run summary, a histogram file, or one of the text files of a destination.
 #include <fstream>
 
 #include "fuzz/fuzz_input.h"
 #include "ledger/run_summary_file.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/transfer/destination.h"
 
@@ -45,6 +46,9 @@ void parse_input(ByteView input) {
   ignore_runtime_error([&] { directory.read_identity(); });
   ignore_runtime_error([&] { directory.read_block_count(); });
   ignore_runtime_error([&] { Destination{directory.get_path(), 1}.check_identity(); });
+  fs::create_hard_link(path, directory.get_path() / format_histogram_file_name(0));
+  const HistogramSet set = sum_histogram_files(directory.get_path(), {0, 1}, kAllHistograms);
+  check_invariant(set.blocks.empty() || HistogramSums(set.layout).add_packed(set.sums));
   fs::remove_all(directory.get_path());
 }
 

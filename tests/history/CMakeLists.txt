@@ -1,4 +1,4 @@
-# The history check uses no Talvik library; see docs/history-check.md.
+# The history check uses no Talvik library; see docs/internals/history-check.md.
 # The source of history_plugins has ABI 1, and that of history_hardware_plugins ABI 2.
 add_library(history_plugins MODULE recording_plugins.cpp)
 add_library(history_hardware_plugins MODULE recording_plugins.cpp trigger_plugin.cpp)

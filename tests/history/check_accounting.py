@@ -213,8 +213,11 @@ def check_trigger_restarts(history, run):
     """The ledger declares each loss of events from the open record, and only a real one."""
     losses = run.record_losses
     # The records that the hardware has handed over die with the process.
-    was_killed = list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS)
-    if losses and not run.recovery_sequence and not (run.has_hardware and was_killed):
+    has_ended = list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS) or any(
+        {"role": 0, "index": 0} in restart["remaining_nodes"]
+        and run.start["sequence"] < restart["sequence"] < (run.stop_sequence or math.inf)
+        for restart in history.records["node_restart"])
+    if losses and not run.recovery_sequence and not (run.has_hardware and has_ended):
         history.report("trigger_restarts", f"run={run.number} kept its disk, but has {losses}")
     for chunk in run.chunks:
         is_recovered = not chunk["time_offsets"] and chunk["end_event"] > chunk["first_event"]

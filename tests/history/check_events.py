@@ -88,10 +88,12 @@ def check_verdict(history, run, event, attempts):
     subject = f"run={run.number} event={event}"
     flags, paths = (outcome.kept["flags"], outcome.kept["paths"]) if outcome.kept else (0, 0)
     if outcome.kept:
-        history.expect_equal("verdicts", f"{subject} incomplete flag",
-                             bool(flags & FLAG_INCOMPLETE), bool(outcome.missing))
+        is_reduced = paths != 0 and all(row["is_reduced"] for row in run.list_streams(paths))
+        history.expect_equal("verdicts", f"{subject} (incomplete, reduced) flags",
+                             (bool(flags & FLAG_INCOMPLETE), outcome.is_reduced()),
+                             (bool(outcome.missing) and not is_reduced, is_reduced))
     if not outcome.is_selected():
-        if not outcome.kept:
+        if outcome.get_name() == "rejected":
             history.report("verdicts", f"{subject} is rejected on partial data")
         return
     results = {result for index, result in attempts if index == outcome.block["filter"]}
@@ -112,6 +114,35 @@ def check_verdict(history, run, event, attempts):
     if (is_error and len(attempts) > MAX_ATTEMPT_COUNT * outcome.block["assignment_count"]
             and not spans_failover(history, run, event)):
         history.report("attempts", f"{subject} failed in attempts={attempts}")
+
+
+def check_stored_event(history, produced, event, fragments, holder, copy):
+    """`holder` is a storage node or a stream."""
+    run = produced.run
+    outcome = run.outcomes[event]
+    subject = f"run={run.number} event={event} on holder={holder}"
+    flags, paths = map((outcome.kept or {}).get, ("flags", "paths"))
+    streams = run.list_streams(paths or 0)
+    if "stream" in copy:
+        streams = [stream for stream in streams if stream["name"] == holder]
+        flags = int(bool(outcome.missing)) if outcome.is_reduced() else flags
+    elif outcome.is_reduced():
+        history.expect_equal("stored_events", f"{subject} size", copy["size"],
+                             outcome.kept["record_size"])
+    else:
+        streams = []
+    absent = set(outcome.missing)
+    if streams and all(stream["sources"] is not None for stream in streams):
+        absent |= set(range(run.start["source_count"])).difference(
+            *(stream["sources"] for stream in streams))
+        history.expect_equal("stored_events", f"{subject} time", copy["time"],
+                             run.trigger_times[event])
+    history.expect_equal(
+        "stored_events", f"{subject} (digest, missing, flags, paths)",
+        (copy["digest"], copy["missing"], copy["flags"], copy["paths"]),
+        (produced.compute_digest(event, fragments, absent, copy["damaged"]), sorted(absent), flags,
+         paths))
+    history.statistics["verified_copies"] += 1
 
 
 def check_event(history, produced, event, verdicts, copies):
@@ -136,13 +167,8 @@ def check_event(history, produced, event, verdicts, copies):
             history.report("selection_input", f"{subject}: filter:{filter_index} selected "
                                               "fragments that its sources did not produce")
     check_verdict(history, run, event, attempts)
-    for node, copy in copies:
-        history.expect_equal(
-            "stored_events", f"{subject} on holder={node} (digest, missing, flags, paths)",
-            (copy["digest"], copy["missing"], copy["flags"], copy["paths"]),
-            (produced.compute_digest(event, fragments, outcome.missing, copy["damaged"]),
-             sorted(outcome.missing), *map((outcome.kept or {}).get, ("flags", "paths"))))
-        history.statistics["verified_copies"] += 1
+    for holder, copy in copies:
+        check_stored_event(history, produced, event, fragments, holder, copy)
     return sum(size for source, (_, size) in fragments.items() if source not in outcome.missing)
 
 

@@ -12,6 +12,9 @@ SLACK_S = 1.0
 LOSSY_ACTIONS = ("drop_fragments", "corrupt_fragments", "misnumber_fragments")
 KILLING_ACTIONS = ("kill", "restart")
 SILENCING_ACTIONS = (*KILLING_ACTIONS, "pause", "partition")
+# They keep fragments between the plug-in and the buffer.
+WITHHOLDING_ACTIONS = ("delay_fragments", "reorder_fragments")
+EXIT_TIMEOUT_S = 1.0  # The longest wait of a planned restart for its hold.
 
 
 def has_fragment_fault(history, run, source, trigger_time, valid_checksum=False):
@@ -27,7 +30,7 @@ def has_fragment_fault(history, run, source, trigger_time, valid_checksum=False)
     return False
 
 
-def list_fault_intervals(history, run, node, actions):
+def list_fault_intervals(history, run, node, actions, is_relevant=bool):
     """Returns the start and end on the run clock, in seconds, of the faults that hit `node`."""
     intervals = []
     for fault in history.faults:
@@ -36,7 +39,7 @@ def list_fault_intervals(history, run, node, actions):
         is_cut_off = is_peer and any(name.startswith("manager") for name in fault["nodes"])
         if fault["action"] not in actions or not (node in fault["nodes"] or is_cut_off):
             continue
-        if run.number not in history.list_fault_runs(fault):
+        if run.number not in history.list_fault_runs(fault) or not is_relevant(fault):
             continue
         if "start_unix_s" in fault:
             origin = run.get_origin_unix_s()
@@ -67,19 +70,63 @@ class SourceLosses:
         self.source = source
         self.incarnations = history.incarnations[source]
         self.triggers = history.index_ranges(source, "triggers")
-        self.kills = list_fault_intervals(history, run, f"readout:{source}", KILLING_ACTIONS)
+        self.fragments = history.index_ranges(source, "fragments")
+        node = f"readout:{source}"
+        self.kills = list_fault_intervals(history, run, node, KILLING_ACTIONS)
+        self.kills += list_fault_intervals(history, run, node, ["terminate"], self.may_lack_hold)
+        self.buffer_losses = list_fault_intervals(
+            history, run, node, KILLING_ACTIONS, lambda fault: not fault.get("keeps_data"))
+        self.withholdings = list_fault_intervals(history, run, node, WITHHOLDING_ACTIONS)
+        timeout = parse_quantity(run.configuration.get("manager", {}).get("source_timeout", 5))
+        self.min_timeout_s = max(timeout - SLACK_S, 0)
         self.timeouts = self.find_timeouts()
 
     def find_timeouts(self):
         """Returns the parts of the readout's outages in which `source_timeout` may have passed."""
         merged = list_outages(self.history, self.run, f"readout:{self.source}")
-        manager = self.run.configuration.get("manager", {})
-        timeout = parse_quantity(manager.get("source_timeout", 5))
-        delay = max(timeout - SLACK_S, 0)
+        delay = self.min_timeout_s
         return [(start + delay, end) for start, end in merged if end - start >= delay]
 
+    def may_lack_hold(self, restart):
+        """Returns whether a planned restart may have timed out, or has met another fault."""
+        start = restart["start_unix_s"]
+        times = [incarnation["start_unix_ns"] / 1e9 for incarnation in self.incarnations]
+        next_start = min((time for time in times if time > start), default=math.inf)
+        return next_start >= start + EXIT_TIMEOUT_S or any(
+            fault is not restart and "start_unix_s" in fault and fault["action"] != "terminate"
+            and fault["start_unix_s"] <= next_start + SLACK_S
+            and start - SLACK_S <= fault.get("end_unix_s", math.inf)
+            for fault in self.history.faults)
+
     def has_died(self, index):
-        return index + 1 < len(self.incarnations) or bool(self.kills)
+        """A planned restart under a hold does not count."""
+        is_planned = list_fault_intervals(self.history, self.run, f"readout:{self.source}",
+                                          ["terminate"])
+        return bool(self.kills) or (index + 1 < len(self.incarnations) and not is_planned)
+
+    def was_buffered(self, index, event):
+        """Returns whether the fragment of `event` reached the buffer of incarnation `index`."""
+        incarnation = self.incarnations[index]
+        time = self.run.trigger_times[event] / 1e9
+        return (self.fragments.find_incarnation(self.run.number, event) == index
+                and [self.run.number, event] < (incarnation["buffered_end"] or [])
+                and not any(start - SLACK_S <= time <= end + SLACK_S
+                            for start, end in self.withholdings))
+
+    def has_timed_out(self, index):
+        """Returns whether `source_timeout` may have passed between the last trigger of incarnation
+        `index` and the next one. On a loaded host, a restart outlasts its fault.
+        """
+        last_event = self.incarnations[index]["triggers"][-1]["end"] - 1
+        times = self.run.trigger_times
+        next_time = min((times.get(first, math.inf) for run, first, _, other in self.triggers.rows
+                         if run == self.run.number and other > index), default=math.inf)
+        return (next_time - times.get(last_event, 0)) / 1e9 >= self.min_timeout_s
+
+    def was_buffer_lost(self, event, commit_time):
+        time = self.run.trigger_times[event] / 1e9
+        return any(time - SLACK_S <= end and start <= commit_time / 1e9 + SLACK_S
+                   for start, end in self.buffer_losses)
 
     def was_destroyed(self, index, commit_time):
         """Returns whether incarnation `index` died, and saw no trigger after `commit_time`."""
@@ -125,6 +172,11 @@ class SourceLosses:
             return "lost_type"
         if has_fragment_fault(self.history, self.run, self.source, trigger_time):
             return "fragment_fault"
+        # The generator gives a new stamp to a lost trigger that no running readout knows.
+        if (reason == DESYNCHRONIZED and not self.run.has_hardware
+                and any(start <= commit_time / 1e9 + SLACK_S for start, _ in self.kills)
+                and self.run.is_declared_lost(event)):
+            return "lost_stamp"
         if reason in (CORRUPT, DESYNCHRONIZED):
             return None
         index = self.triggers.find_incarnation(self.run.number, event)
@@ -137,7 +189,12 @@ class SourceLosses:
             if plugin_records.is_dropped(token, incarnation["drop_modulus"]):
                 return "source_drop"
             if self.was_destroyed(index, commit_time):
-                return "destroyed_buffer"
+                if not self.was_buffered(index, event):
+                    return "unread_fragment"
+                if self.was_buffer_lost(event, commit_time):
+                    return "destroyed_buffer"
+                if reason == DOWN and self.has_timed_out(index):
+                    return "source_timeout"
         if any(start <= commit_time / 1e9 and trigger_time / 1e9 <= end + SLACK_S
                for start, end in self.timeouts):
             return "source_timeout"

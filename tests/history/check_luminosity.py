@@ -93,7 +93,7 @@ def summarize_header(header):
     fields = {**header["block"], **header["quality"]}
     return {**get_totals(fields),
             **{name: fields[name]
-               for name in ("accepted", "rejected", "incomplete", "selection_errors",
+               for name in ("accepted", "rejected", "incomplete", "reduced", "selection_errors",
                             *UNCERTAINTY)},
             **{name: {row["source"]: row["event_count"] for row in fields[name]}
                for name in ("missing", "masked")},

@@ -21,7 +21,8 @@ def check_quantiles(history, subject, reported, latencies):
 
 def check_recorded_fraction(history, run, report):
     counts = collections.Counter(
-        "recorded" if not outcome.missing else "incomplete" if outcome.kept else "masked"
+        "recorded" if not outcome.missing
+        else "masked" if outcome.get_name() == "rejected" else "incomplete"
         for outcome in run.outcomes.values())
     counts["vetoed"] = sum(block["vetoed"] for block in run.luminosity_blocks)
     if not counts.total():

@@ -71,7 +71,7 @@ def get_commit_deadline(history, sequence):
 def list_trigger_path_nodes(faults):
     """Returns the nodes of `faults` that can delay a start, or a trigger on its way."""
     return {node for fault in faults for node in fault["nodes"]
-            if not node.startswith(("filter", "aggregator", "storage"))}
+            if not node.startswith(("filter", "storage"))}
 
 
 def get_origin_deadline(history, run):

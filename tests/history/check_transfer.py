@@ -42,7 +42,7 @@ def check_receipts(history):
         history.statistics["receipts"] += 1
         history.expect_equal("receipts", f"(event count, destinations) of {receipt}",
                              (receipt["event_count"], set(receipt["destinations"])),
-                             (counts["accepted"] + counts["incomplete"],
+                             (counts["accepted"] + counts["incomplete"] + counts["reduced"],
                               recorded_ids.intersection(history.destination_ids) or None))
     for prune in history.records["block_prune"] + history.records["run_prune"]:
         if prune["run"] in forced_runs:

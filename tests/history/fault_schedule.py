@@ -76,6 +76,9 @@ class FaultGenerator:
 
     def create_fault(self, action, target, shortest=0.05, longest=None, **keys):
         duration = max(self.random.uniform(shortest, longest or self.longest_fault), 0.001)
+        # A third of a readout's restarts are of its machine. This draws no further number.
+        if action == "restart" and target.startswith("readout") and int(duration * 1e3) % 3 == 0:
+            keys["disk"] = "empty"
         return {"action": action, "target": target, "for": format_time(duration), **keys}
 
     def draw_process_fault(self):

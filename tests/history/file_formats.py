@@ -1,4 +1,4 @@
-"""Reads event files, ledger archives and the trigger record as docs/formats.md defines them."""
+"""Reads the event files, ledger archives and trigger record of docs/internals/formats.md."""
 
 import ctypes
 import hashlib
@@ -28,18 +28,22 @@ CORRECTIONS = {"block": "I", "time": "q", "vetoed": "Q", "dead_time": "q", "skip
                "paused_vetoed": "Q", "start_delay": "q", "start_paused_time": "q",
                "dispute": ({"start_time": "q", "plausible_end": "Q", "counter_lead": "Q"},),
                "type_dead_times": [{"type": "H", "duration": "q"}], "uncertain_vetoed": "Q"}
+STREAM = {"name": "string", "flags": "B"}
+KEPT_EVENT = {"index": "I", "flags": "H", "paths": "Q"}
 MENU = {"library": "string", "digest": "digest", "parameters": "string", "name": "string",
         "version": "string", "paths": [{"name": "string", "prescale": "d", "streams": ["string"]}],
-        "streams": [{"name": "string", "sources": (["H"],)}]}
+        "streams": [STREAM]}
 PRESCALE_CHANGE = {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}
 TRIGGER_PROGRESS = {"run": "I", **INTERVAL, **UNCERTAINTY, "ends_in_pause": "?", "ends_block": "?",
                     "flags": "B"}
+STAGES = ["assignment", "build", "slot_wait", "selection", "storage", "report", "commit"]
+OUTCOME = {"run": "I", "first_event": "Q", "event_count": "I", "filter": "H",
+           "assignment_count": "H", "payload_bytes": "Q", "batch_id": "Q",
+           "first_node": "H", "second_node": "H",
+           "kept": [KEPT_EVENT],
+           "missing": [{"source": "H", "reason": "B", "first_index": "I", "count": "I"}]}
 LEDGER_RECORDS = [
-    ("outcome", {"run": "I", "first_event": "Q", "event_count": "I", "filter": "H",
-                 "assignment_count": "H", "payload_bytes": "Q", "batch_id": "Q",
-                 "first_node": "H", "second_node": "H",
-                 "kept": [{"index": "I", "flags": "H", "paths": "Q"}],
-                 "missing": [{"source": "H", "reason": "B", "first_index": "I", "count": "I"}]}),
+    ("outcome", OUTCOME),
     ("run_start", {"run": "I", "first_event": "Q", "source_count": "H", "unix_time_ns": "q",
                    "duration": "q", "configuration": "string", "plugins": "string"}),
     ("run_state", {"run": "I", "state": "B"}),
@@ -94,6 +98,13 @@ LEDGER_RECORDS = [
     ("node_disk", {"role": "B", "index": "H", "disk_id": "Q"}),
     ("raw_batch", {"run": "I", "source": "H", "fragment_count": "I", "size": "I", "hash": "Q",
                    "first_event": "Q", "batch_id": "Q", "first_node": "H", "second_node": "H"}),
+    ("event_timings", {"run": "I", "overheads": [{"upper_bound_us": "I", "event_count": "I"}],
+                       "late_events": [{"event": "Q", **dict.fromkeys(STAGES, "I"),
+                                        "last_source": "H"}]}),
+    ("kept_events", OUTCOME),
+    ("version_change", {"version": "H"}),
+    ("node_restart", {"id": "Q", "remaining_nodes": [{"role": "B", "index": "H"}],
+                      "has_trial_readout": "?", "error": "string"}),
 ]
 FIRST_RAW_EVENT = 2**63
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
@@ -104,10 +115,10 @@ TRIGGER_CHUNKS[5] = {**TRIGGER_CHUNKS[4], "record_id": "Q", "previous_checksum":
                      "uncounted_time": "q"}
 LATEST_VERSIONS = {b"TLVT": 5, b"TLVX": 3}
 SOURCE_COUNTS = [{"source": "H", "event_count": "Q"}]
+BLOCK_COUNTS = {**INTERVAL, "accepted": "Q", "rejected": "Q"}
 STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU,
                  "changes": [PRESCALE_CHANGE], "change_starts": ["Q"],
-                 "block": {**INTERVAL, "accepted": "Q", "rejected": "Q", "incomplete": "Q",
-                           "missing": SOURCE_COUNTS, "packed_counts": ["B"]},
+                 "block": BLOCK_COUNTS,
                  "quality": ({"selection_errors": "Q", **UNCERTAINTY, "masked": SOURCE_COUNTS,
                               "has_progress": "?", "conditions_versions": ["string"]},)}
 STREAM_HEADERS = {2: STREAM_HEADER, 3: {
@@ -124,7 +135,7 @@ SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q
 
 
 class FormatError(Exception):
-    """The bytes contradict docs/formats.md."""
+    """The bytes contradict docs/internals/formats.md."""
 
 
 def require(condition, message):
@@ -154,6 +165,24 @@ class Decoder:
                     "corrections": self.read_value(CORRECTIONS) if flags & 2 else None,
                     "checksum": self.read_value("Q") if flags & 4 else None,
                     "uncounted_time": self.read_value("q") if flags & 8 else 0}
+        if schema is STREAM:
+            name, flags = self.read_value(dict(schema)).values()
+            require(flags < 16, f"flags={flags}")
+            return {"name": name, "sources": self.read_value(["H"]) if flags & 1 else None,
+                    "products": self.read_value(["string"]) if flags & 2 else None,
+                    "is_reduced": bool(flags & 4),
+                    "zstd_level": self.read_value("B") if flags & 8 else 0}
+        if schema is KEPT_EVENT:
+            event = self.read_value(dict(schema))
+            return {**event, "flags": event["flags"] & ~0x4000,
+                    **self.read_value({"record_size": "I"} if event["flags"] & 4 else {}),
+                    **self.read_value({"filter": "H"} if event["flags"] & 0x4000 else {})}
+        if schema is BLOCK_COUNTS:
+            block = self.read_value(dict(schema))
+            has_records, block["rejected"] = divmod(block["rejected"], 2**63)
+            block["reduced"] = self.read_value("Q") if has_records else 0
+            return block | self.read_value(
+                {"incomplete": "Q", "missing": SOURCE_COUNTS, "packed_counts": ["B"]})
         if isinstance(schema, dict):
             return {name: self.read_value(field) for name, field in schema.items()}
         if isinstance(schema, list):
@@ -300,6 +329,7 @@ def read_fragments(data, offset, run, event, fragment_count, source_count):
     require(len(times) <= 1, f"event={event} has times={times}")
     sources = range(source_count)
     return {"event": event, "missing": [source for source in sources if source not in digests],
+            "time": max(times, default=None),
             "damaged": [source for source in digests if digests[source] == DAMAGED_DIGEST],
             "digest": compute_event_digest(
                 (digests.get(source, MISSING_DIGEST) for source in sources), max(times, default=0))
@@ -307,13 +337,15 @@ def read_fragments(data, offset, run, event, fragment_count, source_count):
 
 
 def read_trailer(data, offset, event):
-    """Returns the context and the end offset of a trailer that has no paths or products."""
+    """Returns the context, time and end offset of a trailer that has no paths or products."""
     checksum, path_count, context_size, trailer_event = struct.unpack_from("<IHHQ", data, offset)
     context_end = offset + 16 + context_size
     end = context_end + -context_size % 8
     require((checksum, path_count, trailer_event)
             == (compute_crc32c(data[offset + 4:end]), 0, event), f"event={event}: bad trailer")
-    return Decoder(data[offset + 16:context_end]).read_last_value(EVENT_CONTEXT), end
+    decoder = Decoder(data[offset + 16:context_end])
+    context = decoder.read_value(EVENT_CONTEXT)
+    return context, decoder.read_last_value("q") if decoder.offset < context_size else None, end
 
 
 def read_event(data, offset, run, source_count):
@@ -322,15 +354,16 @@ def read_event(data, offset, run, source_count):
         "<IHHQQQ", data, offset)
     require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
     summary, end = read_fragments(data, offset + 32, run, event, fragment_count, source_count)
-    context, end = read_trailer(data, end, event)
+    context, time, end = read_trailer(data, end, event)
     require(end == offset + size, f"event={event} has a wrong size={size}")
-    return {**summary, "flags": flags, "paths": paths, "context": context}, end
+    return {**summary, "flags": flags, "paths": paths, "context": context, "size": size,
+            "time": summary["time"] if fragment_count else time}, end
 
 
 def read_batch(data):
     (checksum, magic, version, source_count, run, batch_id, size, first_event, event_count,
      stored_count) = struct.unpack_from("<I4sHHIQQQII", data)
-    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 3, len(data)),
+    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 4, len(data)),
             f"bad batch header, first_event={first_event}")
     events = []
     offset = 48
@@ -378,6 +411,7 @@ def read_stream_file(data):
     index = read_record(data, index_offset, b"TLVY")
     require(index, "invalid index")
     start = Decoder(header[0]).read_last_value(STREAM_HEADERS[header[2]])
+    kept_sources = {row["name"]: row["sources"] for row in start["streams"]}.get(start["stream"])
     decoder = Decoder(data)
     decoder.offset = header[1] + -header[1] % 8
     for entry in Decoder(index[0]).read_last_value(STREAM_INDEX)["entries"]:
@@ -385,10 +419,12 @@ def read_stream_file(data):
         summary, decoder.offset = read_fragments(
             data, decoder.offset + -decoder.offset % 8, start["run"], event["event"],
             event["fragment_count"], start["source_count"])
-        require((event["event"], decoder.offset, event["missing"])
+        sources = range(start["source_count"])
+        dropped = set() if kept_sources is None else set(sources) - set(kept_sources)
+        require((event["event"], decoder.offset, sorted({*event["missing"], *dropped}))
                 == (entry["event"], entry["end_offset"], summary["missing"]), f"wrong {entry}")
         yield {**summary, "run": start["run"], "stream": start["stream"],
-               "context": event["context"],
+               "context": event["context"], "time": event["trigger_time"],
                "flags": bool(event["missing"]) | event["selection_error"] << 1,
                "paths": sum(1 << path for path in event["paths"])}
     require(decoder.offset == index_offset, "bytes follow the last event")

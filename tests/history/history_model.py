@@ -13,19 +13,22 @@ REASON_NAMES = ("lost", "corrupt", "down", "masked", "desynchronized")
 PATH_NAMES = ("first", "second")
 SOURCE_DOWN, SOURCE_UP, SOURCE_GAP, SOURCE_MASK, SOURCE_UNMASK = range(5)
 STATE_PAUSED, STATE_DRAINING, STATE_STOPPED = 2, 3, 4
-FLAG_INCOMPLETE, FLAG_SELECTION_ERROR = 1, 2
+FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, FLAG_REDUCED = 1, 2, 4
 
 
 @dataclasses.dataclass
 class Outcome:
-    block: dict  # The BlockOutcome record, or a range of a RejectedEvents record in that form.
+    block: dict  # The BlockOutcome record, or a part of another record in that form.
     kept: dict | None
     missing: dict  # Reason by source.
 
     def get_name(self):
-        if not self.kept:
+        if not self.kept or self.is_reduced():
             return "rejected"
         return "incomplete" if self.kept["flags"] & FLAG_INCOMPLETE else "accepted"
+
+    def is_reduced(self):
+        return bool(self.kept and self.kept["flags"] & FLAG_REDUCED)
 
     def has_selection_error(self):
         return bool(self.kept and self.kept["flags"] & FLAG_SELECTION_ERROR)
@@ -117,19 +120,34 @@ class Run:
         return any(loss["recorded_end"] <= event < loss["possible_end"]
                    for loss in self.record_losses)
 
+    def list_streams(self, paths):
+        """Returns the settings of each stream that the mask `paths` feeds."""
+        settings = {stream["name"]: stream for stream in self.menu["streams"]}
+        return [settings.get(name, {"name": name, "sources": None, "is_reduced": False})
+                for index, path in enumerate(self.menu["paths"]) if paths >> index & 1
+                for name in path["streams"] or ["untagged"]]
+
     def count_trigger_processes(self):
         return len({record["incarnation"] for record in self.reservations})
 
     def count_outcomes(self, events):
-        counts = {"accepted": 0, "rejected": 0, "incomplete": 0}
+        counts = {"accepted": 0, "rejected": 0, "incomplete": 0, "reduced": 0}
         for event in events:
             if event in self.outcomes:
                 counts[self.outcomes[event].get_name()] += 1
+                counts["reduced"] += self.outcomes[event].is_reduced()
         return counts
 
 
 def get_batch_key(record):
-    return record["run"], record["first_event"], record["batch_id"]
+    return record["run"], record.get("batch_first_event", record["first_event"]), record["batch_id"]
+
+
+def expand_kept_events(record):
+    return [{**record, "batch_first_event": record["first_event"],
+             "first_event": record["first_event"] + row["index"], "event_count": 1,
+             "filter": row.get("filter", record["filter"]), "kept": [{**row, "index": 0}]}
+            for row in record["kept"]]
 
 
 def expand_rejected_events(record):
@@ -242,12 +260,13 @@ class History:
             self.add_relocation(record)
         elif kind == "trigger_restart" and run and record["is_record_lost"]:
             run.record_losses.append(record)
-        elif kind in ("outcome", "rejected_events", "luminosity_block", "run_state",
+        elif kind in ("outcome", "rejected_events", "kept_events", "luminosity_block", "run_state",
                       "trigger_reservation"):
             if not run or run.stop_sequence:
                 self.report("runs", f"record outside its run: {record}")
-            elif kind in ("outcome", "rejected_events"):
-                blocks = [record] if kind == "outcome" else expand_rejected_events(record)
+            elif kind in ("outcome", "rejected_events", "kept_events"):
+                expand = expand_kept_events if kind == "kept_events" else expand_rejected_events
+                blocks = [record] if kind == "outcome" else expand(record)
                 run.outcome_records.append((record["payload_bytes"], blocks))
                 for block in blocks:
                     self.add_outcome(run, block)

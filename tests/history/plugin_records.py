@@ -84,8 +84,11 @@ def summarize_source(path):
         if kind == START:
             incarnation = {"source": source, "key": digest, "mean_size": event,
                            "drop_modulus": time, "start_unix_ns": unix_time,
-                           "triggers": [], "fragments": []}
+                           "triggers": [], "fragments": [], "buffered_end": None}
         elif kind == TRIGGER:
+            # The readout has stored the fragments of its earlier calls.
+            if fragments := incarnation["fragments"]:
+                incarnation["buffered_end"] = [fragments[-1]["run"], fragments[-1]["end"]]
             seen = extend_ranges(incarnation["triggers"], run, event)
             seen["time_hash"] = (seen.get("time_hash", 0)
                                  + hash_trigger(event, time, type_id)) & MASK

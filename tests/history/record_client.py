@@ -132,7 +132,8 @@ class Client:
                     self.send_command(command)  # A repetition must have no effect.
 
     def draw_menu(self, generator):
-        menu = {key: self.selection[key] for key in self.selection.keys() & {"plugin", "path"}}
+        menu = {key: self.selection[key]
+                for key in self.selection.keys() & {"plugin", "path", "stream"}}
         parameters = menu["parameters"] = dict(self.selection["parameters"])
         parameters["accept_modulus"] = parameters.get("accept_modulus", 10) + generator.randrange(3)
         return f"selection = {format_value(menu)}"

@@ -233,7 +233,8 @@ def load_history(directory):
     scenario = tomllib.loads((directory / "scenario.toml").read_text())
     faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run"),
                 "start_s": parse_quantity(fault.get("at", 0))}
-               for fault in scenario.get("fault", []) if fault.get("disk", "intact") != "intact"]
+               for fault in scenario.get("fault", []) if fault.get("disk", "intact") != "intact"
+               and not fault["target"].startswith("readout")]
     summary = summarize_host(directory / "data", directory / "records", with_trigger_times=True)
     if (directory / "destination").exists():
         add_destination(summary, directory / "destination")

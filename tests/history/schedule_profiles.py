@@ -4,7 +4,7 @@ import random
 
 from fault_schedule import FaultGenerator, format_time, parse_quantity
 from plugin_records import CALIBRATION_SIZE_FACTOR, CALIBRATION_TYPE, FORWARD_TYPE
-from step_schedule import add_retirements, apply_steps
+from step_schedule import add_retirements, apply_planned_restarts, apply_steps
 
 NETWORK_ACTIONS = ("partition", "throttle")
 
@@ -81,6 +81,19 @@ class ProfileGenerator(FaultGenerator):
         self.choose_address_count()
         self.add_incidents(self.draw_readout_lag, 2 * self.duration)
 
+    def draw_readout_restart(self):
+        """The farm may stall first, so that the buffer holds a backlog."""
+        stall_time = self.random.choice([0, 0.2])
+        incident = [(0, self.create_fault("pause", "filter", 0.3, 0.5))] if stall_time else []
+        target = self.random.choice(["readout", self.pick_index_node("readout")])
+        return [*incident, (stall_time, self.random.choice([
+            {"action": "terminate", "target": target},
+            self.create_fault("kill", target, longest=0.2)]))]
+
+    def apply_readout_restart(self):
+        self.keep_faults(self.random.choice([0, 0.15]))
+        self.add_incidents(self.draw_readout_restart, self.duration / 2)
+
     def draw_path_stall(self):
         """A filter loses one readout, whose fragments may be corrupt too."""
         readout = self.pick_node("readout")
@@ -114,7 +127,8 @@ class ProfileGenerator(FaultGenerator):
 
     def draw_gap(self):
         """The readout misses about 100 MB of events, which are all stored."""
-        incident = [(0, self.create_fault("restart", self.pick_node("readout"), 1.2, 1.8))]
+        incident = [(0, self.create_fault("restart", self.pick_node("readout"), 1.2, 1.8,
+                                          disk="empty"))]
         for _ in range(2):
             target = self.pick_node("manager", "filter", "storage")
             incident.append((self.random.uniform(1.5, 2.3), self.create_fault(
@@ -205,6 +219,23 @@ class ProfileGenerator(FaultGenerator):
         self.scenario["selection"]["parameters"].update(sleep_us=60_000, sleep_spread_us=40_000)
         self.add_incidents(self.draw_stall, self.duration / 3)
 
+    def draw_outage(self):
+        """A whole role fails, and perhaps a readout or the manager meanwhile or in the drain."""
+        length = self.random.uniform(0.3, 0.5) * self.duration
+        action = self.random.choice(["pause", "restart"])
+        incident = [(0, self.create_fault(action, target, length, length)) for target in
+                    self.random.choice([["filter"], ["storage"], ["manager", "etcd"]])]
+        target = self.random.choice(["manager:leader", self.pick_node("readout")])
+        return [*incident, (self.random.uniform(0.7, 1.2) * length,
+                            self.create_fault("restart", target, longest=0.3))]
+
+    def apply_outage(self):
+        """Outages that are much longer than the buffers, which grow into spare memory."""
+        self.keep_faults(self.random.choice([0, 0.2]))
+        self.choose_address_count()
+        self.scenario["readout"] = {"buffer_size": "1MB", "outage_time": "30s"}
+        self.add_incidents(self.draw_outage, 1)
+
     def apply_trigger_types(self):
         """Readouts 1 and 2 answer only some trigger types. Type 2 is rare, large and limited."""
         self.keep_faults(0.6)
@@ -266,16 +297,35 @@ class ProfileGenerator(FaultGenerator):
         self.add_incidents(self.draw_manager_isolation, self.duration / 4)
         self.add_incidents(self.draw_report_loss, self.duration)
 
-    def draw_aggregator_fault(self):
+    def draw_lowest_filter_fault(self):
         action = self.random.choice(["restart", "pause", "partition"])
-        keys = {"peers": self.random.choice(["filter", "manager"])} if action == "partition" else {}
-        return [(0, self.create_fault(action, f"aggregator:{self.random.randrange(2)}",
+        peers = ["filter:2-15", "manager"]
+        keys = {"peers": self.random.choice(peers)} if action == "partition" else {}
+        return [(0, self.create_fault(action, f"filter:{self.random.randrange(2)}",
                                       longest=0.6, **keys))]
 
-    def apply_aggregators(self):
+    def apply_lowest_filters(self):
         self.apply_farm()
-        self.scenario["cluster"]["aggregators"] = 2
-        self.add_incidents(self.draw_aggregator_fault, self.duration)
+        self.add_incidents(self.draw_lowest_filter_fault, self.duration)
+
+    def draw_pool_fault(self):
+        """filter:0 is the first builder and the dispatcher of the pool filter:0-7."""
+        target = self.random.choice(["filter:0", "filter:busiest", "filter:0-3", "filter:0-7",
+                                     self.pick_index_node("filter")])
+        action = self.random.choice(["restart", "pause", "partition", "throttle", "drain"])
+        keys = {"partition": {"peers": self.random.choice(["filter:4-15", "manager"]),
+                              "one_way": self.random.random() < 0.5},
+                "throttle": {"loss": 0.05}}.get(action, {})
+        if keys:
+            target = self.random.choice(["filter:0", "filter:1", "filter:0-3"])
+        return [(0, self.create_fault(action, target, longest=0.6, **keys))]
+
+    def apply_pools(self):
+        """Two slot pools, in which builders send most events to other filters."""
+        self.apply_farm()
+        self.scenario["cluster"]["racks"] = 2
+        self.scenario["trigger"]["rate"] = 700
+        self.add_incidents(self.draw_pool_fault, 2 * self.duration)
 
     def apply_datagram_loss(self):
         """Responses of many datagrams, of which some are lost and requested again."""
@@ -284,6 +334,9 @@ class ProfileGenerator(FaultGenerator):
         self.set_payload_size(6000)
         self.scenario["trigger"]["rate"] = 200
         self.scenario["readout"] = {"buffer_time": "3s"}
+
+    def apply_planned_restarts(self):
+        apply_planned_restarts(self.scenario, self.random)
 
     def apply_retirement(self):
         self.scenario["cluster"]["storage_nodes"] = self.random.choice([3, 4])

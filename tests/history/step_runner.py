@@ -11,8 +11,9 @@ from record_client import Client
 from summarize_host import summarize_storage
 
 PROGRESS_TIMEOUT_S = 60
+RESTART_TIMEOUT_S = 240  # For up to 14 steps.
 # These alarms do not show an unfinished repair, and can last for a whole history.
-IGNORED_ALARMS = {"frequent_failover", "readout_masked", "disk_filling"}
+IGNORED_ALARMS = {"frequent_failover", "readout_masked", "disk_filling", "trigger_disk_filling"}
 
 
 class StepRunner:
@@ -32,12 +33,12 @@ class StepRunner:
                 return self.last_status
         return None
 
-    def wait_until(self, predicate, description):
-        deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+    def wait_until(self, predicate, description, timeout_s=PROGRESS_TIMEOUT_S):
+        deadline = time.monotonic() + timeout_s
         while not ((status := self.get_status()) and predicate(status)):
             if time.monotonic() > deadline:
                 (self.cluster.directory / "status.json").write_text(json.dumps(self.last_status))
-                raise TimeoutError(f"the cluster is not {description} after {PROGRESS_TIMEOUT_S} s")
+                raise TimeoutError(f"the cluster is not {description} after {timeout_s} s")
             time.sleep(0.02)
         return status
 
@@ -46,12 +47,27 @@ class StepRunner:
         return self.client.send_command({**body, "user": "history", "request_id": request_id})
 
     def start_run(self, duration_s):
-        """Waits as docs/deployment.md asks before another storage or etcd disk is replaced."""
+        """Waits as docs/guides/deployment.md asks before another disk is replaced."""
         def try_start(status):
             return (status["ready"] and status["state"] in ("ready", "stopped")
                     and {alarm["code"] for alarm in status["alarms"]} <= IGNORED_ALARMS
                     and self.send_command({"command": "start", "duration_s": duration_s}))
         self.wait_until(try_start, "ready for a run")
+
+    def begin_restart(self, target):
+        self.wait_until(lambda _: self.send_command({"command": "restart", "target": target}),
+                        "accepting a restart")
+
+    def finish_restart(self):
+        """Repeats a restart that has ended because a fault has killed a new process."""
+        while True:
+            restart = self.wait_until(lambda status: not status["restart"]["wait_reason"],
+                                      "restarted", RESTART_TIMEOUT_S)["restart"]
+            if not restart["remaining_nodes"]:
+                return
+            if not restart["error"].startswith("the new process has failed"):
+                raise TimeoutError(restart["error"])
+            self.begin_restart(restart["remaining_nodes"])
 
     def list_batch_hashes(self, node):
         """Returns None if a file of `node` is damaged, or is replaced while it is read."""
@@ -75,7 +91,7 @@ class StepRunner:
         self.cluster.set_retired_nodes([node])
 
     def discard_retired_disk(self, node):
-        """Empties the disk as soon as docs/deployment.md allows, and brings `node` back."""
+        """Empties the disk when docs/guides/deployment.md allows, and brings `node` back."""
         def is_empty(status):
             row = status["storage_nodes"][int(node.split(":")[1])]
             return row["retired"] and row["connected"] and row["stored_bytes"] == 0
@@ -91,6 +107,10 @@ class StepRunner:
             self.start_run(step["duration_s"])
         elif step["action"] == "send_command":
             self.commands.append(self.executor.submit(self.send_command, step["body"]))
+        elif step["action"] == "begin_restart":
+            self.begin_restart(step["target"])
+        elif step["action"] == "finish_restart":
+            self.finish_restart()
         elif step["action"] == "replace_disk":
             for node in step["nodes"]:
                 # `age` 0 is an empty disk, 1 the latest copy or replaced disk, and so on.

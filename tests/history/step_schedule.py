@@ -126,6 +126,29 @@ def apply_steps(scenario, generator, roles):
                                  "nodes": [steps.replaced_nodes["storage"]]})
 
 
+def apply_planned_restarts(scenario, generator):
+    """Replaces the faults of `scenario` by `ctl restart`, with faults of single nodes in it."""
+    apply_steps(scenario, generator, ["trigger"])  # For its settings.
+    steps = StepGenerator(scenario, generator)
+    scenario["step"] = []
+    for run in range(scenario["trigger"]["runs"]):
+        roles = generator.sample(["filter", "storage", "etcd", "manager", "trigger", "readout"], 3)
+        scenario["step"] += [
+            {"action": "start_run", "duration_s": 0},
+            {"action": "begin_restart", "target": " ".join(roles) if run else "all",
+             "delay": "0.3s"}]
+        for _ in range(generator.randint(2, 5)):
+            nodes = [generator.choice(steps.list_nodes(
+                generator.choice(["manager", "manager", "filter", "storage"])))]
+            scenario["step"] += [
+                {"action": generator.choice(["kill", "pause"]), "nodes": nodes,
+                 "delay": format_time(generator.uniform(0, 3))},
+                {"action": "start", "nodes": nodes,
+                 "delay": format_time(generator.uniform(0, 0.5))}]
+        scenario["step"] += [{"action": "finish_restart"},
+                             {"action": "send_command", "body": {"command": "stop"}}]
+
+
 def add_retirements(scenario, generator):
     """A storage node retires during every second run, and then returns with an empty disk."""
     runs = []

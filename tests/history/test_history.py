@@ -49,7 +49,8 @@ def test_random_faults_keep_every_promise(seed, tmp_path):
 
 
 @pytest.mark.parametrize("profile", ["trigger_disk", "path_stall", "options", "luminosity",
-                                     "destination_outage", "source_failure"])
+                                     "destination_outage", "source_failure", "pools",
+                                     "readout_restart", "planned_restarts", "outage"])
 def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 
@@ -526,6 +527,20 @@ def test_reject_loss_before_source_timeout_of_long_outage(overloaded_run, start_
     history.runs[1].configuration["manager"]["source_timeout"] = "100s"
     check_losses(history)
     assert ("real_loss" in history.violations) == is_premature
+
+
+@pytest.mark.parametrize("keeps_data", [False, True])
+def test_reject_loss_of_buffered_fragment_after_kill(overloaded_run, keeps_data):
+    summaries, client_records, faults = load_history(overloaded_run[0])
+    Tamperer(summaries[0], client_records, faults).add_missing_source(LOST)
+    faults.append({"action": "kill", "nodes": ["readout:0", "readout:1"], "run": 1,
+                   "start_s": 5, "end_s": 5, "keeps_data": keeps_data})
+    history = check_history(summaries, client_records, faults)
+    history.violations.clear()
+    for outcome in history.runs[1].outcomes.values():
+        outcome.block["commit_time"] = 10**12  # After the readout's last trigger.
+    check_losses(history)
+    assert ("real_loss" in history.violations) == keeps_data
 
 
 def test_checker_rejects_dead_blocks_as_good(overloaded_run):

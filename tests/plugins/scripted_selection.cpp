@@ -31,13 +31,16 @@
 namespace talvik {
 namespace {
 
-void overwrite_task_queue() {
+void overwrite_task_queue(bool removes_protection) {
   std::ifstream file("/proc/self/maps");
   for (std::string line; std::getline(file, line);) {
     if (line.find("talvik-tasks") == std::string::npos) continue;
     const uintptr_t first = std::stoull(line, nullptr, 16);
     const uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
-    std::memset(reinterpret_cast<void*>(first), 0x55, end - first);  // NOLINT(*-no-int-to-ptr)
+    void* queue = reinterpret_cast<void*>(first);  // NOLINT(*-no-int-to-ptr)
+    if (removes_protection && pkey_mprotect(queue, end - first, PROT_READ | PROT_WRITE, 0) != 0)
+      mprotect(queue, end - first, PROT_READ | PROT_WRITE);
+    std::memset(queue, 0x55, end - first);
   }
 }
 
@@ -86,7 +89,8 @@ class ScriptedSelection {
     if (script == Script::kThrow) throw std::runtime_error("scripted exception");
     if (script == Script::kAbort) std::abort();
     if (script == Script::kWriteToPayload) payload[1] = 0;
-    if (script == Script::kOverwriteQueue) overwrite_task_queue();
+    if (script == Script::kOverwriteQueue) overwrite_task_queue(false);
+    if (script == Script::kOverwriteUnprotectedQueue) overwrite_task_queue(true);
     if (script == Script::kLeak) memory_.assign(256 << 20, 1);
     if (script == Script::kExit) _exit(0);
     if (script == Script::kKillWorker) raise(SIGKILL);

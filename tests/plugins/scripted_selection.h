@@ -18,6 +18,7 @@ enum class Script : uint8_t {
   kReadInput,  ///< Returns the next byte of the file that `create` opened, as the value of `paths`.
   kOverwriteQueue,  ///< Fills the task queue, which it shares with the filter, with the byte 0x55.
   kLeak,            ///< Allocates 256 MiB, and keeps them.
+  kOverwriteUnprotectedQueue,  ///< As kOverwriteQueue, where the write protection is absent.
 };
 
 }  // namespace talvik

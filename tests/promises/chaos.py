@@ -25,7 +25,6 @@ ROLE_KEYS = {
     "filter": "cluster.filters",
     "storage": "cluster.storage_nodes",
     "etcd": "cluster.etcd_members",
-    "aggregator": "cluster.aggregators",
 }
 BENIGN_ALARMS = {
     "frequent_failover",
@@ -37,7 +36,8 @@ BENIGN_ALARMS = {
     "path_silent",
     "path_flooding",
 }
-DEFAULT_COUNTS = {"trigger": 1, "etcd": 3, "aggregator": 0}
+LOWEST_FILTERS = ("filter:0", "filter:1")
+DEFAULT_COUNTS = {"trigger": 1, "etcd": 3}
 
 
 def get_role(node):
@@ -91,10 +91,16 @@ class NodeCluster(Cluster):
         (directory / "launcher.log").touch()
         self.processes, self.held_nodes, self.lock = {}, set(), threading.Lock()
         self.partition_ids, self.is_stopped, self.exit_listener = itertools.count(), False, None
+        self.buffers = {}
         for node in self.nodes:
+            if get_role(node) == "readout":
+                self.replace_buffer(node)
             self.start_node(node)
         self.supervisor = threading.Thread(target=self.restart_exited_nodes, daemon=True)
         self.supervisor.start()
+
+    def replace_buffer(self, node):
+        self.buffers[node] = open(os.memfd_create(node), "rb")
 
     def start_node(self, node):
         role, index = node.split(":")
@@ -107,11 +113,15 @@ class NodeCluster(Cluster):
             "--keep-groups",
         ]
         command += ["nice", "-n", "5" if role in ("readout", "filter") else "0"]
+        buffer = self.buffers.get(node)
+        if buffer:  # docs/reference/failures.md: a supervisor passes it as descriptor 3.
+            command += ["sh", "-c", 'LISTEN_FDS=1 exec "$@" 3<&0 </dev/null', "sh"]
         command += [BINARY, "node", role, "--config", self.config_path, "--id", index]
         with self.lock, open(self.data_directory / f"logs/{role}-{index}.log", "a") as log:
             if not self.is_stopped:
                 self.processes[node] = subprocess.Popen(
-                    command, stdout=log, stderr=log, env=self.environment, start_new_session=True
+                    command, stdin=buffer, stdout=log, stderr=log, env=self.environment,
+                    start_new_session=True,
                 )
             self.held_nodes.discard(node)
 
@@ -216,6 +226,7 @@ class Injector:
             durations,
         )
         self.busy_nodes, self.lock, self.recovery_fault_fraction = set(), threading.Lock(), 0.3
+        self.lost_buffer_fraction = 0.3
         self.replaceable = {role: state.draw_node(role) for role in ("storage", "etcd", "trigger")}
         self.cluster.exit_listener = lambda node: state.record_fault("kill", node).update(
             is_crash=True
@@ -239,8 +250,12 @@ class Injector:
         """With the disk "old", the node returns with the disk that it had at its previous
         restart."""
         fault = self.state.record_fault("restart" if disk != "intact" else "kill", node)
-        fault["disk"] = disk
+        fault.update(disk=disk, signal=signal_number)
         self.cluster.stop_node(node, signal_number)
+        if get_role(node) == "readout" and signal_number == signal.SIGKILL:
+            fault["loses_buffer"] = self.random.random() < self.lost_buffer_fraction
+            if fault["loses_buffer"]:
+                self.cluster.replace_buffer(node)
         path = self.cluster.data_directory / node.replace(":", "-")
         old_path = self.state.directory / f"old-{path.name}"
         if disk == "old" and old_path.exists():
@@ -301,7 +316,7 @@ class Injector:
 
     def restart_roles(self):
         """Kills all nodes of several roles at once."""
-        roles = self.random.sample(list(ROLE_KEYS), self.random.randint(2, 7))
+        roles = self.random.sample(list(ROLE_KEYS), self.random.randint(2, len(ROLE_KEYS)))
         duration_s = self.random.choice([0.1, 0.5, 2])
         for node in (node for node in self.cluster.nodes if get_role(node) in roles):
             disk = (
@@ -315,8 +330,8 @@ class Injector:
         time.sleep(duration_s + 2)
 
     def rotate_disks(self):
-        """Moves the disk faults to other nodes if the status has no alarm, as docs/deployment.md
-        allows."""
+        """Moves the disk faults to other nodes if the status has no alarm, as
+        docs/guides/deployment.md allows."""
         fault_ends = [
             fault["end_ns"] for fault in self.state.faults if fault["action"] == "restart"
         ]
@@ -365,10 +380,12 @@ class Injector:
         fault.update(end_ns=time.monotonic_ns(), direction="hardware_link")
 
     def inject_fault(self, roles):
-        generator, role = self.random, self.random.choice(roles)
-        node, duration_s = self.state.draw_node(role), generator.choice(
-            self.durations
-        ) * generator.uniform(0.8, 1.2)
+        """Each of `roles` is a role, or a tuple of nodes of one role."""
+        generator, group = self.random, self.random.choice(roles)
+        is_role = isinstance(group, str)
+        node = self.state.draw_node(group) if is_role else generator.choice(group)
+        role = get_role(node)
+        duration_s = generator.choice(self.durations) * generator.uniform(0.8, 1.2)
         action = generator.choice(
             ["kill"] * 3 + ["pause"] * 3 + ["partition"] * 4 + ["disk"] * 2 + ["role"]
         )
@@ -385,7 +402,7 @@ class Injector:
         elif action == "role" and role != "readout":
             function = generator.choice([self.restart_node, self.pause_node])
             for other in self.cluster.nodes:
-                if get_role(other) == role:
+                if get_role(other) == role and (is_role or other in group):
                     self.run_exclusive(other, function, duration_s)
         else:
             peers = [other for other in self.cluster.nodes if other != node]
@@ -458,6 +475,8 @@ def run_chaos(
     state.settings["readout.buffer_time"] = state.random.choice(["500ms", "1s", "2s"])
     state.start_cluster()
     all_roles = sorted(set(map(get_role, state.cluster.nodes)))
+    if state.targets_lowest_filters:
+        all_roles.insert(0, LOWEST_FILTERS)
     if roles is None:
         roles = state.random.choice([all_roles, all_roles, state.random.sample(all_roles, 3)])
     injector, gap_s = Injector(state, durations), state.random.choice(gaps)
@@ -623,8 +642,9 @@ CHAOS_SCHEDULES = {
     ),
     "sources": lambda state: run_chaos(state, roles=["readout", "readout", "trigger", "manager"]),
     "farm": lambda state: run_chaos(state, roles=["filter", "storage", "storage", "manager"]),
-    # Needs +aggregators.
-    "aggregator_faults": lambda state: run_chaos(state, ["aggregator"], duration_s=15, gaps=(0.5,)),
+    "lowest_filter_faults": lambda state: run_chaos(
+        state, [LOWEST_FILTERS], duration_s=15, gaps=(0.5,)
+    ),
     "other_roles": lambda state: run_chaos(
         state,
         ["trigger", "trigger", "manager", "etcd", "filter", "storage"],

@@ -4,7 +4,8 @@
 A profile is a schedule of profiles.py or chaos.py and any features of features.py, joined by "+".
 Round i uses the seed --seed + i and the profiles in rotation. Each round runs in its own network
 namespace, so its client can reach no other cluster. Needs Python 3.11, cc, unshare, ip and nft;
-the schedules of chaos.py and operator_errors.py also need root and setpriv. The profiles that
+the schedules of chaos.py and operator_errors.py, and "outages", also need root and setpriv.
+The feature "upgrade" needs the target talvik_next_release. The profiles that
 mutations.py names also check that each of their mutations is detected.
 The exit status is 0 if no promise is violated, 1 if one is, and 2 if a round could not be checked.
 """
@@ -24,6 +25,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from checker import Checker  # noqa: E402
+from cluster import BINARY  # noqa: E402
 from features import FEATURES  # noqa: E402
 from mutations import MUTATIONS, run_mutations  # noqa: E402
 from profiles import DEFAULT_PROFILES, SCHEDULES, Round  # noqa: E402
@@ -91,13 +93,17 @@ def spawn_round(profile, seed, work_directory, keep_directory):
     directory = work_directory / f"round-{seed}"
     command = ["unshare", "--net"] + (["--map-root-user"] if os.geteuid() else [])
     command += [sys.executable, SCRIPT_PATH, "--profile", profile, "--seed", str(seed)]
-    rates = {
+    variables = {
         "PROMISE_RATE_HZ": str(FEATURE_RATES_HZ[name])
         for name in profile.split("+")
         if name in FEATURE_RATES_HZ
     }
+    if "upgrade" in profile.split("+"):
+        link = work_directory / f"build-{seed}"
+        link.symlink_to(BINARY.parents[1])
+        variables["TALVIK_BINARY"] = str(link / "bin/talvik")
     process = subprocess.run(
-        [*command, "--round-directory", directory], env=os.environ | rates, check=False
+        [*command, "--round-directory", directory], env=os.environ | variables, check=False
     )
     result = None if process.returncode else json.loads((directory / "result.json").read_text())
     lines = [f"--profile {profile} --seed {seed} --rounds 1: "]

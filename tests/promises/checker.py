@@ -1,6 +1,7 @@
 """Compares one round's record with the promises. All times are nanoseconds."""
 
 import math
+import signal
 import struct
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -8,8 +9,13 @@ from types import SimpleNamespace
 from client import FINAL_OUTCOMES
 from declaration_checks import DECLARATION_CHECKS
 from feature_checks import FEATURE_CHECKS
-from history_checks import HISTORY_CHECKS, find_omitted_outage_end
-from workload import DESYNCHRONIZED_SOURCE, PATHS, RATE_HZ, SOURCE_TIMEOUT_S
+from histograms import check_histograms
+from history_checks import HISTORY_CHECKS, find_faults, find_omitted_outage_end
+from playback import check_playback
+from restarts import check_outages, check_restarts, check_versions
+from streams import check_reduction, get_stored_parts
+from tokens import check_tokens
+from workload import DESYNCHRONIZED_SOURCE, PATHS, PRODUCT_NAMES, RATE_HZ, SOURCE_TIMEOUT_S
 
 MILLISECOND = 1_000_000
 PERIOD = 10**9 // RATE_HZ
@@ -19,6 +25,15 @@ REASON_NAMES = ("lost", "corrupt", "down", "masked", "desynchronized")
 SILENCE_MARGIN = 600 * MILLISECOND
 # Wall time for each run or command that may be missing from live time plus dead time.
 COMMAND_MARGIN = 250 * MILLISECOND
+OPERATION_CHECKS = (
+    check_reduction,
+    check_histograms,
+    check_restarts,
+    check_versions,
+    check_outages,
+    check_tokens,
+    check_playback,
+)
 
 
 def get_quantiles_ms(values, fractions=(0, 0.5, 0.999, 1)):
@@ -91,7 +106,7 @@ class Checker:
     def index_outcomes(self):
         self.outcomes, self.holders = {}, {}
         for entry, block in self.ledger["outcome"]:
-            batch_key = (block.run, block.first_event, block.batch_id)
+            batch_key = block.batch_key
             self.holders[batch_key] = list(block.nodes)
             missing = defaultdict(dict)
             for source, reason, first_index, count in block.missing:
@@ -102,12 +117,12 @@ class Checker:
                 if key in self.outcomes:
                     self.add_violation("B1 one_outcome", f"{key} has two outcomes")
                 flags, paths = block.kept.get(index, (0, 0))
-                name = (
-                    "incomplete" if flags & 1 else "accepted" if index in block.kept else "rejected"
-                )
+                is_kept = index in block.kept
+                is_whole = is_kept and not flags & 4
+                name = "incomplete" if flags & 1 else "accepted" if is_whole else "rejected"
                 self.outcomes[key] = SimpleNamespace(
                     name=name, flags=flags, paths=paths, missing=missing[index],
-                    entry=entry, block=block, batch_key=batch_key,
+                    entry=entry, block=block, batch_key=batch_key, is_kept=is_kept,
                 )
                 self.counts[name] += 1
                 self.counts["reassigned"] += block.assignments > 1
@@ -229,20 +244,21 @@ class Checker:
             )
             is_kept = call.has_failed or outcome.paths != 0
             if (call.filter, call.absent_mask, call.has_failed) == expected and has_paths:
-                if is_kept == (outcome.name != "rejected"):
+                if is_kept == outcome.is_kept:
                     calls.append(call)
         return calls
 
     def find_selection_time(self, key):
         return min((call.end_ns for call in self.find_selection_calls(key)), default=None)
 
-    def has_valid_products(self, key, products):
-        """The products must be those of one call that can give the outcome."""
+    def has_valid_products(self, key, products, names):
+        """`products` must be those with `names` of one call that can give the outcome."""
         if not self.outcomes[key].paths:
             return not products
         for call in self.find_selection_calls(key):
             data = struct.pack("<QQq", key[1], call.digest, call.end_ns)
-            if products == {"call": data, "padding": data[: call.digest % 21]}:
+            expected = dict(zip(PRODUCT_NAMES, (data, data[: call.digest % 21])))
+            if products == {name: expected[name] for name in names}:
                 return True
         return False
 
@@ -260,7 +276,7 @@ class Checker:
                 or (has_final_holders and nodes != sorted(holders))
             ):
                 self.add_violation(check, f"{key} is on nodes {nodes}; the ledger names {holders}")
-            sources = set(range(self.runs[key[0]].source_count)) - outcome.missing.keys()
+            sources, product_names = get_stored_parts(self, key)
             valid_fragment = (self.triggers.get(key, [None])[0], True)
             for copy in copies:
                 self.counts["verified_copies"] += 1
@@ -287,7 +303,7 @@ class Checker:
                         f"{key}: node {copy.node} differs from the oracle",
                     )
                 if copy.products != copies[0].products or not self.has_valid_products(
-                    key, copy.products
+                    key, copy.products, product_names
                 ):
                     self.add_violation(
                         "M1 products", f"{key}: node {copy.node} has products of no winning call"
@@ -298,7 +314,7 @@ class Checker:
             for batch_key in relocation.batches:
                 self.counts["relocated_batches"] += 1
                 self.holders[batch_key] = [relocation.kept_node, relocation.new_node]
-        kept_keys = {key for key, outcome in self.outcomes.items() if outcome.name != "rejected"}
+        kept_keys = {key for key, outcome in self.outcomes.items() if outcome.is_kept}
         unpruned_keys = {key for key in kept_keys if key[0] not in self.pruned_runs}
         self.check_copies(self.record.stored, unpruned_keys, "B4 two_copies", True)
         copies = {copy["run"]: copy for copy in self.record.copies if copy["code"] == 0}
@@ -327,7 +343,7 @@ class Checker:
             told_time = told_times[sequence] = min(told_time, told_times.get(sequence, math.inf))
         for key, outcome in self.outcomes.items():
             ready_time = self.find_selection_time(key) or 0
-            if outcome.name != "rejected":
+            if outcome.is_kept:
                 for node in outcome.block.nodes:
                     sync_time = self.record.sync_times.get((node, outcome.batch_key))
                     if sync_time is None or sync_time > told_times[outcome.entry.sequence]:
@@ -416,7 +432,13 @@ class Checker:
         row = self.hardware_triggers.get(key)
         if source == DESYNCHRONIZED_SOURCE and row and row.lag and reason in (LOST, DESYNCHRONIZED):
             return "lagging_counter"
-        if reason == DESYNCHRONIZED and row and row.lag and key not in self.record.trigger_record:
+        # A storage node may have copied a record that the trigger lost before the outcome.
+        has_lost_record = key not in self.record.trigger_record or any(
+            (item.run, item.recorded_end) <= key < (item.run, item.known_end)
+            and entry.sequence < self.outcomes[key].entry.sequence
+            for entry, item in self.ledger["restart"]
+        )
+        if reason == DESYNCHRONIZED and row and row.lag and has_lost_record:
             return "lost_record_and_unequal_stamps"  # check_raw_fragments requires the fragment.
         if reason == DESYNCHRONIZED:
             return None
@@ -436,22 +458,32 @@ class Checker:
             return "source_timeout"
         processes = self.record.source_processes[source]
         holder = next((process for process in processes if key in process), None)
+        if (reason, fault) == (LOST, 2) and holder and holder is not processes[-1]:
+            if next(reversed(holder.values()))[1] < commit_bound:
+                return "source_fault"  # The next process lists a damaged fragment as lost.
         if reason == LOST:
+            kills = [fault for fault in self.crashes[source] if fault["start_ns"] < commit_bound]
+            is_buffered = key in self.record.read_fragments[source]
             kill_times = [
-                time for time in self.kill_times[f"readout:{source}"] if time < commit_bound
+                fault["end_ns" if fault["action"] == "planned_restart" else "start_ns"]
+                for fault in kills
+                if fault.get("loses_buffer") or not is_buffered
             ]
             if holder and any(time > holder[key][1] - 3.2e9 for time in kill_times):
                 if next(reversed(holder.values()))[1] < commit_bound:
-                    return "destroyed_buffer"
+                    return "destroyed_buffer" if is_buffered else "unread_fragment"
             is_inside = any(next(iter(p)) < key < next(reversed(p)) for p in processes)
-            if not holder and kill_times and not is_inside:
+            ends = (next(reversed(process.items())) for process in processes)
+            exit_time = max((seen for last, (_, seen) in ends if last < key), default=0)
+            if not holder and not is_inside and any(t > exit_time - 3.2e9 for t in kill_times):
                 return "absent_process"
-            # docs/failures.md: also if the front end kept the fragment for the restarted readout.
-            join_time = next(iter(holder.values()))[1] if holder else 0
+            # docs/reference/failures.md: also if the front end kept the fragment for the
+            # restarted readout.
+            join_time = max((next(iter(p.values()))[1] for p in processes if key in p), default=0)
             if (
                 row
                 and row.monotonic_ns < join_time
-                and any(time < join_time for time in kill_times)
+                and any(exit_time - 3.2e9 < fault["start_ns"] < join_time for fault in kills)
             ):
                 return "fired_before_join"
         for _, restart in self.ledger["restart"]:
@@ -467,12 +499,44 @@ class Checker:
                 return "lost_trigger_record"
         return None
 
+    def is_orderly_exit(self, fault):
+        """docs/reference/failures.md: after SIGTERM and in a planned restart, a readout that
+        reaches the trigger misses no fragment."""
+        start_ns, end_ns = fault["start_ns"] - 2 * 10**9, fault["end_ns"] + 10**9
+        others = find_faults(self, start_ns, end_ns, ["trigger", *fault["nodes"]])
+        if fault["action"] == "planned_restart":
+            return all(other["action"] == "planned_restart" for other in others)
+        return fault.get("signal") == signal.SIGTERM and others == [fault]
+
+    def count_recovered_fragments(self, source):
+        """Counts the fragments that a process has read, and that were first selected after its
+        kill."""
+        processes = self.record.source_processes[source]
+        for process, successor in zip(processes, processes[1:]):
+            end_ns = next(reversed(process.values()))[1]
+            start_ns = next(iter(successor.values()))[1]
+            if any(end_ns - 10**9 < fault["start_ns"] < start_ns for fault in self.crashes[source]):
+                self.counts["recovered_fragments"] += sum(
+                    key in self.outcomes
+                    and source not in self.outcomes[key].missing
+                    and (self.find_selection_time(key) or 0) > start_ns
+                    for key in process.keys() - successor.keys()
+                )
+
     def check_losses(self):
         self.silences = {source: self.find_silences(source) for source in range(64)}
-        self.kill_times = defaultdict(list)
+        self.kill_times, self.crashes = defaultdict(list), defaultdict(list)
         for fault in self.record.faults:
-            if fault["action"] in ("kill", "restart"):
-                self.kill_times[fault["nodes"][0]].append(fault["start_ns"])
+            if fault["action"] in ("kill", "restart", "planned_restart"):
+                self.kill_times[node := fault["nodes"][0]].append(fault["start_ns"])
+                if not node.startswith("readout"):
+                    continue
+                if self.is_orderly_exit(fault):
+                    self.counts["orderly_readout_exits"] += 1
+                else:
+                    self.crashes[int(node[8:])].append(fault)
+        for source in list(self.crashes):
+            self.count_recovered_fragments(source)
         masked_sources = {
             change.source for _, change in self.ledger["source"] if change.change == 3
         }
@@ -484,7 +548,10 @@ class Checker:
                     message = (
                         f"{key} lists source {source} as {REASON_NAMES[reason]} without a cause"
                     )
-                    self.add_violation("O5 unjustified_loss", message)
+                    is_buffered = reason == LOST and key in self.record.read_fragments[source]
+                    self.add_violation(
+                        "B7 lost_buffer" if is_buffered else "O5 unjustified_loss", message
+                    )
             for source in masked_sources - outcome.missing.keys():
                 if self.is_masked(key, source):
                     self.add_violation("O8 mask", f"{key} contains masked source {source}")
@@ -557,7 +624,8 @@ class Checker:
                 keys = [(run, event) for event in range(block.first_event, block.end_event)]
                 times = [self.triggers[key][0] for key in keys if key in self.triggers]
                 if len(times) < len(keys) or self.has_lost_record(block) or self.hardware_triggers:
-                    continue  # docs/failures.md: dead time is inexact after a lost trigger record.
+                    # docs/reference/failures.md: dead time is inexact after a lost trigger record.
+                    continue
                 if any(not block.start <= time <= block.end for time in times):
                     message = f"run {run} block {block.index} has a trigger outside its interval"
                     self.add_violation("B3 counts", message)
@@ -587,7 +655,8 @@ class Checker:
             self.record.profile.startswith(("mass_crash", "blackout"))
             and not self.hardware_triggers
         ):
-            return  # docs/failures.md: the outage of an interrupted run has no known length.
+            # docs/reference/failures.md: the outage of an interrupted run has no known length.
+            return
         running_times, interval_counts, previous = Counter(), Counter(), None
         state_sequences = [
             entry.sequence for entry, _ in self.ledger["state"] + self.ledger["start"]
@@ -600,7 +669,7 @@ class Checker:
         }
         for status in sorted(self.record.statuses, key=lambda status: status["received_ns"]):
             if status["received_ns"] > power_losses.get(status["run"], math.inf):
-                continue  # docs/connect-your-detector.md: the power loss ends the run.
+                continue  # docs/reference/trigger-hardware.md: the power loss ends the run.
             if (
                 status["unconfirmed"]
                 or status["received_ns"] - status["sent_ns"] > 50 * MILLISECOND
@@ -620,7 +689,7 @@ class Checker:
         for run in self.runs:
             accounted = sum(block.end - block.start - block.paused for block in self.blocks[run])
             self.counts["wall_time_runs"] += 1
-            # docs/failures.md: a run begins when its nodes are ready, if that takes at most 1 s.
+            # docs/reference/failures.md: a run begins when its nodes are ready, within 1 s.
             start_time = min(
                 (s["received_ns"] for s in self.record.statuses if s["run"] == run), default=0
             )
@@ -708,7 +777,9 @@ class Checker:
         self.check_dead_time()
         self.check_wall_time()
         self.check_latency()
-        for check_feature in FEATURE_CHECKS + HISTORY_CHECKS + DECLARATION_CHECKS:
+        for check_feature in (
+            FEATURE_CHECKS + HISTORY_CHECKS + DECLARATION_CHECKS + OPERATION_CHECKS
+        ):
             check_feature(self)
         for (run, event), outcome in self.outcomes.items():
             successor = self.outcomes.get((run, event + 1), outcome)
@@ -719,6 +790,8 @@ class Checker:
         self.counts["hedges"] = sum(
             {status["epoch"]: status["hedges"] for status in self.record.statuses}.values()
         )
+        if guest_counts := self.record.tool_results.get("guest_counts"):
+            self.figures["mean_guest_events"] = round(sum(guest_counts) / len(guest_counts), 1)
         self.counts.update(f"fault_{fault['action']}" for fault in self.record.faults)
         self.counts["failovers"] = len({entry.epoch for entry in self.record.entries}) - 1
         delays = (seen - self.origins[key[0]] - time for key, (time, seen) in self.triggers.items())

@@ -13,7 +13,7 @@ STATUS_MEMBERS = (
     " decided_below settled ready vetoed busy_cause refusal dead_time_fraction hedges run_time_s"
     " paused_time_s dead_times commit_age_s luminosity_blocks entry_defect trigger_held_for"
     " masked_rejected recorded_fraction unrecorded_by_cause etcd_quorum absent_etcd_members"
-    " unreported_time_s"
+    " unreported_time_s reduced restart builds cluster_version"
 ).split()
 FINAL_OUTCOMES = ("accepted", "rejected", "incomplete")
 
@@ -41,7 +41,7 @@ class Client:
         self.addresses, self.token_path = addresses, token_path
         self.random = random.Random(seed)
         self.statuses, self.answers, self.commands, self.documents = [], [], [], []
-        self.latest_status, self.leader = None, 0
+        self.latest_status, self.leader, self.command_tokens = None, 0, {}
         self.stop_event = threading.Event()
         targets = [(self.poll_status, (index,)) for index in range(len(addresses))]
         targets += [
@@ -175,13 +175,13 @@ class Client:
             "body": body,
         }
         deadline, manager = time.monotonic() + timeout, self.leader
-        token = self.token_path.read_text().strip()
+        token = self.command_tokens.get(command) or self.token_path.read_text().strip()
         while time.monotonic() < deadline:
             code, answer, _ = send_request(
                 self.addresses[manager], "/v1/commands", body, token=token
             )
             record["attempt_codes"].append(code)
-            if code in (200, 400, 404, 409):
+            if code in (200, 400, 401, 403, 404, 409):
                 record.update(code=code, answer=answer)
                 break
             manager = (manager + 1) % len(self.addresses)

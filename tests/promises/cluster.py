@@ -10,7 +10,7 @@ from pathlib import Path
 
 from client import Client
 
-BINARY = Path(os.environ.get("TALVIK_BINARY", "build/bin/talvik")).resolve()
+BINARY = Path(os.environ.get("TALVIK_BINARY", "build/bin/talvik")).absolute()
 CLONE_NEWNET = 0x40000000
 
 
@@ -28,6 +28,15 @@ def list_children(pid):
         with contextlib.suppress(OSError):
             children += map(int, path.read_text().split())
     return children
+
+
+def read_processor_waits(pid):
+    """Maps each thread of `pid` to the nanoseconds that it has spent in the run queue."""
+    waits = {}
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+            waits[path] = int(path.read_text().split()[1])
+    return waits
 
 
 def send_signal(pid, signal_number):

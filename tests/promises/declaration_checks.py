@@ -5,7 +5,7 @@ Checker."""
 import math
 from collections import defaultdict
 
-from history_checks import SECOND, UNMEASURED_REASON
+from history_checks import SECOND, UNMEASURED_REASON, has_lost_every_clock
 from raw_fragments import check_raw_copies, check_raw_fragments
 
 LOWER_BOUND, DISPUTED = 1, 2
@@ -44,24 +44,24 @@ def check_count_flags(checker):
 
 
 def may_have_unmeasured_time(checker, run):
-    """Returns whether the run had one of the cases of docs/luminosity.md."""
+    """Returns whether the run had one of the cases of docs/reference/luminosity.md."""
     rows = [row for row in checker.record.hardware_rows if row.run == run]
     commands = {command["command"]: command for command in checker.run_commands[run]}
     statuses = checker.record.statuses
     start_ns = commands["start"]["sent_ns"] - SECOND if "start" in commands else 0
     end_ns = min((s["received_ns"] for s in statuses if s["run"] > run), default=math.inf)
     faults = [f for f in checker.record.faults if start_ns < f["end_ns"] and f["start_ns"] < end_ns]
-    killed = {node for f in faults if f["action"] in ("kill", "restart") for node in f["nodes"]}
-    readouts = {
-        f"readout:{source}"
-        for source in range(checker.runs[run].source_count)
-        if not checker.is_masked((run, checker.runs[run].first_event), source)
-    }
-    if {"trigger:0", *readouts} <= killed and any(node.startswith("manager") for node in killed):
+    if has_lost_every_clock(checker, run, start_ns, end_ns):
         return True
-    has_outage = any(f["nodes"][0] in ("trigger:0", "hardware") for f in faults)
+    outages = [f for f in faults if f["nodes"][0] in ("trigger:0", "hardware")]
+    has_missed_stop = "stop" in commands and any(
+        f["start_ns"] < commands["stop"]["upper_ns"] + SECOND // 4
+        and commands["stop"]["lower_ns"] < f["end_ns"] + SECOND
+        for f in outages
+    )
+    checker.counts["missed_stops"] += bool(rows) and has_missed_stop and "pause" not in commands
     return any(row.kind == "power_loss" for row in rows) or (
-        bool(rows) and has_outage and "pause" in commands
+        bool(rows) and bool(outages) and ("pause" in commands or has_missed_stop)
     )
 
 

@@ -6,7 +6,8 @@ import tomllib
 from collections import Counter, defaultdict
 
 from client import FINAL_OUTCOMES
-from workload import INITIAL_PRESCALES, PATH_STREAMS, PATHS, STREAM_SOURCES
+from streams import get_stream_parts, get_stream_table, get_streams
+from workload import INITIAL_PRESCALES, PATH_STREAMS, PATHS
 
 ALL_STREAMS = {"errors", "incomplete", "untagged"}.union(*PATH_STREAMS.values())
 
@@ -84,7 +85,7 @@ def find_change(checker, request_entry, request):
 
 
 def check_menus(checker):
-    """Replays the client's commands in ledger order on the model of docs/selection.md."""
+    """Replays the client's commands in ledger order on the model of docs/reference/selection.md."""
     commands = {command["request_id"]: command for command in checker.record.commands}
     current, configured = dict(INITIAL_PRESCALES), None
     for entry in checker.record.entries:
@@ -117,7 +118,7 @@ def check_menus(checker):
 
 
 def check_change_time(checker, entry, change, block_index, command):
-    """docs/formats.md: a request is committed before its luminosity block begins."""
+    """docs/internals/formats.md: a request is committed before its luminosity block begins."""
     checker.counts["prescale_changes"] += 1
     uncommitted_time = max(command["sent_ns"], checker.get_last_pending_time(entry))
     for block in checker.blocks[change.run]:
@@ -190,17 +191,6 @@ def check_prescales(checker):
         )
 
 
-def get_streams(outcome):
-    if not outcome.paths:
-        return (
-            set()
-            if outcome.name == "rejected"
-            else {"errors" if outcome.flags & 2 else "incomplete"}
-        )
-    paths = [path for path in PATHS.values() if outcome.paths >> path & 1]
-    return {stream for path in paths for stream in PATH_STREAMS[path] or ["untagged"]}
-
-
 def check_stream_file(checker, file):
     name = f"run {file.run} block {file.block.index} stream {file.stream}"
     block = next(
@@ -221,6 +211,11 @@ def check_stream_file(checker, file):
         checker.add_violation(
             "T16 transfer_header", f"{name}: counts {file.counts}, lost events {file.lost_events}"
         )
+    if file.reduced_count != sum(bool(checker.outcomes[key].flags & 4) for key in keys):
+        checker.add_violation("N7 reduced_count", f"{name}: reduced is {file.reduced_count}")
+    checker.counts["compressed_events"] += file.is_compressed * len(file.events)
+    if file.is_compressed != ("compression" in get_stream_table(checker, file.stream)):
+        checker.add_violation("N9 compression", f"{name}: is_compressed={file.is_compressed}")
     if keys and dict(enumerate(file.prescales)) != checker.get_prescales(min(keys)):
         checker.add_violation(
             "T16 transfer_header", f"{name}: the prescales differ from the ledger"
@@ -231,12 +226,12 @@ def check_stream_file(checker, file):
                 "R1 transfer_events", f"{name} has the event {key} of another block"
             )
             continue
-        outcome, sources = checker.outcomes[key], set(range(checker.runs[file.run].source_count))
-        sources = STREAM_SOURCES.get(file.stream, sources) - outcome.missing.keys()
+        outcome = checker.outcomes[key]
+        sources, product_names = get_stream_parts(checker, key, [file.stream])
         fragments = dict.fromkeys(sources, (checker.triggers.get(key, [None])[0], True))
         expected = (outcome.paths, set(outcome.missing), bool(outcome.flags & 2), fragments)
         actual = (event.paths, event.missing, event.has_error, event.fragments)
-        if actual != expected or not checker.has_valid_products(key, event.products):
+        if actual != expected or not checker.has_valid_products(key, event.products, product_names):
             checker.add_violation(
                 "R1 transfer_bytes", f"{name}: {key} differs from the ledger or the oracle"
             )
@@ -250,8 +245,9 @@ def check_transfer(checker):
         checker.add_violation(
             "R10 transfer_exit", f"the transfer after the faults failed: {record.final_transfer}"
         )
-    for error in record.manifest_errors:
-        checker.add_violation("R2 manifest", error)
+    for item, actual in record.manifest_items:
+        if item | actual != item:
+            checker.add_violation("R2 manifest", f"{item} differs from the file's {actual}")
     for sample in record.destination_samples:
         if sample["partial_blocks"] or set(range(sample["pruned_blocks"])) - set(
             sample["complete_blocks"]
@@ -283,7 +279,7 @@ def check_transfer(checker):
     for run in checker.runs.keys() - record.completed_runs:
         checker.add_violation("R2 manifest", f"run {run} has no complete.json")
     for key, outcome in checker.outcomes.items():
-        if sorted(event_streams[key]) != sorted(expected := get_streams(outcome)):
+        if sorted(event_streams[key]) != sorted(expected := get_streams(checker, outcome)):
             checker.add_violation(
                 "R1 transfer_events", f"{key} is in {event_streams[key]}, expected {expected}"
             )

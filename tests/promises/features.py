@@ -13,6 +13,11 @@ import time
 
 from client import send_request
 from cluster import BINARY, format_value
+from histograms import enable_histograms
+from playback import enable_playback
+from restarts import enable_restarts
+from streams import enable_streams
+from tokens import enable_tokens
 from workload import PATHS, RATE_HZ
 
 
@@ -45,7 +50,7 @@ def enable_hardware(state):
             time.sleep(state.random.uniform(0, 0.3))
             state.client.send_command("resync", timeout=3)
 
-    if state.schedule != "clean":
+    if state.schedule not in ("clean", "idle", "outages"):
         state.background_tasks.append(desynchronize_and_resync)
 
 
@@ -192,6 +197,7 @@ def enable_membership(state):
                 "--data",
                 state.cluster.data_directory,
             ]
+            request_ns = time.monotonic_ns()
             deadline = time.monotonic() + 45
             while (
                 result := state.cluster.run_tool(*arguments, "--timeout", "20s")
@@ -202,9 +208,9 @@ def enable_membership(state):
                     )
                     return
                 time.sleep(0.3)
-            state.record_fault("reload", "launcher")
+            state.record_fault("reload", "launcher")["request_ns"] = request_ns
             state.retired_nodes = settings.get("cluster.retired", [])
-        # docs/deployment.md: the disk is not needed once the reload has returned.
+        # docs/guides/deployment.md: the disk is not needed once the reload has returned.
         shutil.rmtree(state.cluster.data_directory / retired_storage.replace(":", "-"))
 
     state.background_tasks.append(change_members)
@@ -221,9 +227,9 @@ def enable_uneven(state):
     ]
 
 
-def enable_aggregators(state):
-    state.node_counts.update(filter=5, aggregator=2)
-    state.settings.update({"cluster.filters": 5, "cluster.aggregators": 2})
+def enable_lowest_filters(state):
+    state.node_counts["filter"] = state.settings["cluster.filters"] = 5
+    state.targets_lowest_filters = True
 
 
 def enable_optional(state):
@@ -273,6 +279,25 @@ def enable_backlog(state):
     state.parameters["sleep_us"] = int(5e6 * slot_count / RATE_HZ)
 
 
+def enable_pools(state):
+    """A selection of 40 or 80 ms at 0.7 of the slots, so that the filters pool their slots."""
+    selection_time_s, rack_count = state.random.choice([(0.04, 1), (0.08, 1), (0.08, 2)])
+    filter_count = state.node_counts["filter"] = state.settings["cluster.filters"] = 8
+    state.parameters.update(sleep_us=int(1e6 * selection_time_s), redraw=1)
+    state.settings["cluster.racks"] = rack_count
+    state.settings["selection.slots"] = round(RATE_HZ * selection_time_s / 0.7 / filter_count)
+    guest_counts = state.tool_results["guest_counts"] = []
+
+    def sample_guest_events():
+        while not state.finish_event.wait(0.5):
+            address = state.client.addresses[state.client.leader]
+            code, status, _ = send_request(address, "/v1/status?nodes=all")
+            if code == 200:
+                guest_counts.append(sum(report["guest_events"] for report in status["filters"]))
+
+    state.background_tasks.append(sample_guest_events)
+
+
 def enable_short_blocks(state):
     """Luminosity blocks are shorter than the generator's lookahead, and than most faults."""
     state.settings["trigger.luminosity_block"] = "100ms"
@@ -283,16 +308,23 @@ def enable_short_blocks(state):
 FEATURES = {
     "short_blocks": enable_short_blocks,
     "backlog": enable_backlog,
+    "pools": enable_pools,
     "options": enable_options,
     "overload": enable_overload,
     "slow": lambda state: None,  # check_promises.py sets the rate.
     "fast": lambda state: state.parameters.update(sleep_us=0, accept_modulus=40, path_modulus=200),
     "uneven": enable_uneven,
-    "aggregators": enable_aggregators,
+    "lowest_filters": enable_lowest_filters,
     "optional": enable_optional,
     "membership": enable_membership,
     "hardware": enable_hardware,
     "tail": enable_tail,
     "prescales": enable_prescales,
     "transfer": enable_transfer,
+    "streams": enable_streams,
+    "histograms": enable_histograms,
+    "restarts": enable_restarts,
+    "upgrade": enable_restarts,
+    "tokens": enable_tokens,
+    "playback": enable_playback,
 }

@@ -1,4 +1,4 @@
-"""Parsers for ledger, event, trigger and stream files, written from docs/formats.md."""
+"""Parsers for ledger, event, trigger and stream files, written from docs/internals/formats.md."""
 
 import ctypes
 import itertools
@@ -10,7 +10,7 @@ MAX_PAYLOAD_SIZE = 2400
 
 
 class FormatError(Exception):
-    """A stored file contradicts docs/formats.md."""
+    """A stored file contradicts docs/internals/formats.md."""
 
 
 class Oracle:
@@ -99,8 +99,11 @@ class BitReader:
 
 INTERVAL_LAYOUT = ("IqqQQQq", "index start end first_event end_event vetoed paused")
 START_LAYOUT = ("IQHqq", "run first_event source_count unix_ns duration")
+OUTCOME_LAYOUT = (
+    "IQIHHQQ", "run first_event event_count filter assignments payload_bytes batch_id"
+)
 RECORD_LAYOUTS = [
-    ("outcome", "IQIHHQQ", "run first_event event_count filter assignments payload_bytes batch_id"),
+    ("outcome", *OUTCOME_LAYOUT),
     ("start", *START_LAYOUT),
     ("state", "IB", "run state"),
     ("luminosity", "I" + INTERVAL_LAYOUT[0], "run " + INTERVAL_LAYOUT[1]),
@@ -146,6 +149,10 @@ RECORD_LAYOUTS = [
         "IHIIQQQHH",
         "run source fragment_count size hash first_event batch_id first_node second_node",
     ),
+    ("event_timings", "I", "run"),
+    ("kept_events", *OUTCOME_LAYOUT),
+    ("version_change", "H", "version"),
+    ("node_restart", "Q", "id"),
 ]
 
 
@@ -153,11 +160,16 @@ def encode_path_mask(paths):
     return sum(1 << path for path in paths)
 
 
-def decode_kept_event(decoder):
+def decode_kept_event(decoder, filters):
+    """Adds the filter of the event to `filters`, by index, if it has its own."""
     index, flags, paths = decoder.read_values("IHQ")
     if flags & 0x8000:
         paths |= encode_path_mask(decoder.read_integers("H"))
-    return index, (flags & 0x7FFF, paths)
+    if flags & 4:
+        decoder.read_values("I")
+    if flags & 0x4000:
+        filters[index] = decoder.read_values("H")[0]
+    return index, (flags & 0x3FFF, paths)
 
 
 def decode_rejected_ranges(decoder, record):
@@ -177,7 +189,7 @@ def decode_rejected_ranges(decoder, record):
                 filter=filter_index,
                 assignments=reader.read_gamma(),
                 payload_bytes=0,
-                batch_id=0,
+                batch_key=(record.run, event, 0),
                 nodes=(0, 0),
                 kept={},
                 missing=[(source, 3, 0, count) for source in masked_sources],
@@ -185,6 +197,18 @@ def decode_rejected_ranges(decoder, record):
         )
         event += count
     return outcomes
+
+
+def split_kept_events(record):
+    """Returns one outcome record for each event of a KeptEvents."""
+    return [
+        SimpleNamespace(**vars(record) | {
+            "kind": "outcome", "first_event": record.first_event + index, "event_count": 1,
+            "filter": record.filters.get(index, record.filter),
+            "kept": {0: kept}, "missing": [(*row[:2], 0, 1) for row in record.missing],
+        })
+        for index, kept in record.kept.items()
+    ]
 
 
 def decode_path_counts(data):
@@ -212,7 +236,14 @@ def decode_menu(decoder):
         return prescale
 
     def read_stream():
-        return decoder.read_string(), decoder.read_optional(lambda: decoder.read_integers("H"))
+        decoder.read_string()
+        (flags,) = decoder.read_values("B")
+        if flags & 1:
+            decoder.read_integers("H")
+        if flags & 2:
+            decoder.read_items(decoder.read_string)
+        if flags & 8:
+            decoder.read_values("B")
 
     decoder.read_string()
     decoder.read_values("32s")
@@ -224,14 +255,18 @@ def decode_menu(decoder):
 
 
 def decode_ledger_records(decoder):
-    """Decodes one record. The result also has the ranges of a RejectedEvents, as outcomes."""
+    """Decodes one record. The result also has the parts of a set of events, as outcomes."""
     kind, layout, names = RECORD_LAYOUTS[decoder.read_values("B")[0]]
     record = decoder.read_fields(layout, names)
     record.kind = kind
-    if kind == "outcome":
+    if kind in ("outcome", "kept_events"):
+        record.batch_key = (record.run, record.first_event, record.batch_id)
         record.nodes = decoder.read_values("HH")
-        record.kept = dict(decoder.read_items(lambda: decode_kept_event(decoder)))
+        record.filters = {}
+        record.kept = dict(decoder.read_items(lambda: decode_kept_event(decoder, record.filters)))
         record.missing = decoder.read_list("HBII")
+        if kind == "kept_events":
+            return [record, *split_kept_events(record)]
     elif kind == "start":
         record.configuration, record.plugins = decoder.read_string(), decoder.read_string()
     elif kind == "luminosity":
@@ -242,6 +277,9 @@ def decode_ledger_records(decoder):
         record.command, record.user, record.comment = (decoder.read_string() for _ in range(3))
     elif kind == "rejections":
         return [record, *decode_rejected_ranges(decoder, record)]
+    elif kind == "node_restart":
+        record.remaining_nodes = decoder.read_list("BH")
+        record.has_trial_readout, record.error = decoder.read_values("?")[0], decoder.read_string()
     elif kind == "checkpoint":
         decoder.read_bytes()
     elif kind == "resync":
@@ -284,6 +322,8 @@ def decode_ledger_records(decoder):
         record.blocks = [decoder.read_values("QQ") for _ in range(decoder.read_values("I")[0])]
     elif kind == "node_mounts":
         record.mount_points = decoder.read_items(decoder.read_string)
+    elif kind == "event_timings":
+        record.overheads, record.late_events = decoder.read_list("II"), decoder.read_list("Q7IH")
     elif kind == "conditions":
         record.version = decoder.read_string()
     return [record]
@@ -450,6 +490,16 @@ def decode_stream_event(oracle, decoder, run):
     return event
 
 
+def decompress_frame(data, size):
+    """Returns the `size` bytes of the zstd frame that begins `data`."""
+    library, output = ctypes.CDLL("libzstd.so.1"), ctypes.create_string_buffer(size)
+    frame_size = library.ZSTD_findFrameCompressedSize(data, ctypes.c_size_t(len(data)))
+    sizes = ctypes.c_size_t(size), ctypes.c_size_t(max(frame_size, 0))
+    if library.ZSTD_decompress(output, sizes[0], data, sizes[1]) != size:
+        raise FormatError(f"stream file: a zstd frame of {len(data)} bytes lacks size={size}")
+    return output.raw
+
+
 def read_stream_file(oracle, data):
     """Returns the stream, run, block, counts, prescales, events and lost events of a .tvx file."""
     header, end = (
@@ -472,16 +522,27 @@ def read_stream_file(oracle, data):
     decoder.read_integers("Q")
     result.block = decoder.read_fields(*INTERVAL_LAYOUT)
     result.block.dead_times = decoder.read_list("BHq")
-    result.counts = decoder.read_values("QQQ")
+    accepted, rejected = decoder.read_values("QQ")
+    result.reduced_count = decoder.read_values("Q")[0] if rejected >> 63 else 0
+    result.counts = (accepted, rejected % 2**63, *decoder.read_values("Q"))
     result.missing_counts = dict(decoder.read_list("HQ"))
     result.path_counts = decode_path_counts(decoder.read_bytes())
     result.quality = decoder.read_optional(
         lambda: (*decoder.read_values("QqQ"), dict(decoder.read_list("HQ")))
     )
     index_decoder, decoder = Decoder(index[1]), Decoder(data, (14 + len(header[1]) + 7) // 8 * 8)
-    for number, end_offset, _ in index_decoder.read_list("QQI"):
+    rows, result.lost_events = index_decoder.read_list("QQI"), index_decoder.read_integers("Q")
+    result.is_compressed = index_decoder.offset < len(index[1])
+    if result.is_compressed:
+        sizes, frames, start = index_decoder.read_integers("Q"), [], decoder.offset
+        for end_offset, group in itertools.groupby(zip(rows, sizes), lambda pair: pair[0][1]):
+            frames.append(decompress_frame(data[start:end_offset], sum(size for _, size in group)))
+            start = end_offset
+        decoder = Decoder(b"".join(frames))
+        ends = itertools.accumulate(sizes)
+        rows = [(row[0], end, 0) for row, end in zip(rows, ends, strict=True)]
+    for number, end_offset, _ in rows:
         result.events.append(decode_stream_event(oracle, decoder, result.run))
         if (result.events[-1].number, decoder.offset) != (number, end_offset):
             raise FormatError(f"stream file: event {number} differs from the index")
-    result.lost_events = index_decoder.read_integers("Q")
     return result

@@ -22,11 +22,11 @@ NODE_ALARMS = (
     "storage_down",
     "readout_down",
     "manager_unreachable",
-    "aggregator_unreachable",
 )
 TRANSFER_COMMANDS = ("prune", "prune_blocks", "retire_run", "add_destination", "record_transfer")
+MAX_LISTENING_NS = 1700 * MILLISECOND  # The documented 1.5 s, and the age of a status.
 CONTROL_ROLES = ("trigger", "manager", "etcd")
-PROCESS_ACTIONS = ("kill", "restart", "pause", "partition", "erase_disk")
+PROCESS_ACTIONS = ("kill", "restart", "pause", "partition", "erase_disk", "planned_restart")
 
 
 def get_dead_time(block):
@@ -103,6 +103,19 @@ def index_records(checker):
     }
 
 
+def has_lost_every_clock(checker, run, start_ns, end_ns):
+    """Returns whether the trigger, a manager and all unmasked readouts were killed in the interval.
+    """
+    faults = find_faults(checker, start_ns, end_ns, ["trigger", "manager", "readout"])
+    killed = {node for f in faults if f["action"] in ("kill", "restart") for node in f["nodes"]}
+    readouts = {
+        f"readout:{source}"
+        for source in range(checker.runs[run].source_count)
+        if not checker.is_masked((run, checker.runs[run].first_event), source)
+    }
+    return {"trigger:0", *readouts} <= killed and any(node.startswith("manager") for node in killed)
+
+
 def check_run_clock(checker):
     """The run clock must keep its offset to the monotonic clock, and cover the run from its start
     to its stop."""
@@ -159,6 +172,16 @@ def check_run_clock(checker):
         duration = checker.runs[run].duration or math.inf
         start_ns = max(start["upper_ns"], find_omitted_outage_end(checker, run))
         expected = min(duration, stop["lower_ns"] - start_ns - SECOND) if stop else duration
+        # docs/reference/failures.md: an interrupted run ends where the generator's record does.
+        end_ns = start["lower_ns"] + blocks[-1].end
+        next_run_ns = min(
+            (s["received_ns"] for s in checker.record.statuses if s["run"] > run), default=math.inf
+        )
+        if not checker.record.hardware_rows and has_lost_every_clock(
+            checker, run, end_ns - SECOND, stop["upper_ns"] + SECOND if stop else next_run_ns
+        ):
+            expected = 0
+            checker.counts["runs_that_lost_every_clock"] += 1
         checker.counts["run_lengths"] += 1
         if expected < math.inf and blocks[-1].end < expected - 100 * MILLISECOND:
             message = (
@@ -175,6 +198,17 @@ def check_run_clock(checker):
             )
             checker.counts["runs_longer_than_their_stop"] += 1
             checker.counts["live_ms_after_stop"] += live_time // MILLISECOND
+
+
+def sum_unmeasured_time(checker, run, start_time, end_time):
+    """Returns the most unmeasured time that the blocks can have between two run times.
+    docs/reference/luminosity.md: it includes the part of a missed pause that may have been live."""
+    return sum(
+        min(duration, max(0, min(block.end, end_time) - max(block.start, start_time)))
+        for block in checker.blocks[run]
+        for reason, _, duration in block.dead_times
+        if reason == UNMEASURED_REASON
+    )
 
 
 def check_pauses(checker):
@@ -197,11 +231,19 @@ def check_pauses(checker):
         upper = sum(end["upper_ns"] - start["lower_ns"] for start, end in pauses)
         if pause or any(end["command"] == "stop" for _, end in pauses):
             upper = math.inf  # A pause that has no resume lasts until the run ends.
-        upper += sum(  # Hardware, and a generator that is cut off, count time after a late stop.
-            max(checker.blocks[run][-1].end - change.run_time, 0)
+        stop_times = [
+            change.run_time
             for _, change in checker.ledger["state_change_time"]
             if change.run == run and change.change_sequence in stop_sequences
-        )
+        ]
+        duration = checker.runs[run].duration
+        if duration and origin is not None and find_faults(
+            checker, origin + duration - SECOND, origin + duration + SECOND, CONTROL_ROLES
+        ):
+            stop_times.append(duration)
+        stop_time = min(stop_times, default=math.inf)
+        # Hardware, and a generator that is cut off, count the time after a late stop as paused.
+        upper += max(checker.blocks[run][-1].end - stop_time, 0)
         if paused_time > upper + 30 * MILLISECOND * (len(pauses) + 1):
             checker.add_violation(
                 "T2 paused_time",
@@ -221,8 +263,15 @@ def check_pauses(checker):
                 origin, start["upper_ns"] + get_lookahead(checker) + 50 * MILLISECOND
             ), min(run_end, end["lower_ns"] - 30 * MILLISECOND)
             fired = times[bisect.bisect(times, first_ns):bisect.bisect(times, end_ns)]
-            lower += max(0, end_ns - max([first_ns, *fired[-1:]]))
+            idle_ns = max([first_ns, *fired[-1:]])
+            lower += max(0, end_ns - idle_ns)
             faults = find_faults(checker, start["lower_ns"] - SECOND, end_ns, CONTROL_ROLES)
+            if faults and checker.record.hardware_rows:
+                max_live_time = max(0, idle_ns - min(fault["start_ns"] for fault in faults))
+                lower -= min(
+                    max_live_time,
+                    sum_unmeasured_time(checker, run, idle_ns - origin, end_ns - origin),
+                )
             checker.counts["triggers_in_pause_with_control_fault"] += len(fired) * bool(faults)
             if fired and not faults:
                 checker.add_violation(
@@ -258,7 +307,14 @@ def check_generator_vetoes(checker):
             (block.end - block.start - block.paused) / PERIOD,
         )
         checker.counts["veto_blocks"] += 1
-        if abs(offered - expected) > 5:
+        # docs/reference/monitoring.md: only a pause that is over 250 ms late takes back its vetoes.
+        max_paused_vetoes = min(block.vetoed, min(block.paused, 250 * MILLISECOND) / PERIOD)
+        origin = checker.origins[block.run]
+        if not find_faults(
+            checker, origin + block.start - SECOND, origin + block.end + SECOND, CONTROL_ROLES
+        ):
+            max_paused_vetoes = 0
+        if not -5 <= offered - expected <= 5 + max_paused_vetoes:
             checker.add_violation(
                 "T5 vetoes", f"{block} has {offered} offered triggers, expected {expected:.0f}"
             )
@@ -392,7 +448,7 @@ def check_ledger_order(checker):
         checker.counts["receipts"] += 1
         if (
             count := sum(
-                key in checker.outcomes and checker.outcomes[key].name != "rejected" for key in keys
+                key in checker.outcomes and checker.outcomes[key].is_kept for key in keys
             )
         ) != receipt.event_count:
             checker.add_violation("R7 receipt", f"{receipt} covers {count} kept events")
@@ -459,11 +515,13 @@ def check_contexts(checker):
             {name for name, path in PATHS.items() if outcome.paths >> path & 1},
             outcome.block.filter,
             bool(outcome.flags & 2),
+            bool(outcome.flags & 4),
         )
         if (
             set(answer["paths"]),
             answer["filter"],
             "selection_error" in answer["flags"],
+            "reduced" in answer["flags"],
         ) != expected:
             checker.add_violation("C11 answer_members", f"{answer}, expected {expected}")
 
@@ -511,13 +569,18 @@ def check_undecided_answers(checker):
                 checker.add_violation("C11 unknown_run", f"{document}, but the run is not retired")
 
 
-def is_being_added(checker, node, time_ns):
+def is_being_added(checker, node, status):
     """The first reload of the feature "membership" adds a filter, and the second a storage node."""
     settings = checker.record.settings
     added = [f"filter:{settings['cluster.filters']}"]
     added.append(f"storage:{settings['cluster.storage_nodes']}")
-    faults = checker.record.faults
-    return node in added[sum(f["action"] == "reload" and f["end_ns"] < time_ns for f in faults):]
+    reloads = [fault for fault in checker.record.faults if "request_ns" in fault]
+    return any(
+        node == added_node
+        and reload["request_ns"] <= status["received_ns"]
+        and status["sent_ns"] <= reload["end_ns"]
+        for added_node, reload in zip(added, reloads)
+    )
 
 
 def check_statuses(checker):
@@ -591,7 +654,7 @@ def check_statuses(checker):
                     status["run"]
                     and "fault" not in checker.record.settings
                     and node not in checker.record.retired_nodes
-                    and not is_being_added(checker, node, status["sent_ns"])
+                    and not is_being_added(checker, node, status)
                     and not find_faults(checker, 0, status["received_ns"], [node])
                 ):
                     checker.add_violation(
@@ -743,9 +806,23 @@ def find_hold_time(checker, failure_ns):
     hold_ns = failure_ns + 700 * MILLISECOND
     faults = find_faults(checker, failure_ns - SECOND, math.inf, ["trigger"])
     for fault in sorted(faults, key=lambda fault: fault["start_ns"]):
-        if fault["action"] != "partition" and fault["start_ns"] < hold_ns:
+        is_outage = fault["action"] != "partition" or fault.get("direction") == "hardware_link"
+        if is_outage and fault["start_ns"] < hold_ns:
             hold_ns = max(hold_ns, fault["end_ns"] + 700 * MILLISECOND)
     return hold_ns
+
+
+def find_outage_end(checker, fault):
+    """Returns the time until which the node of `fault` certainly did not run. A kill ends a pause,
+    because the launcher starts a new process."""
+    if fault["action"] != "pause":
+        return fault["end_ns"] - 600 * MILLISECOND
+    kill_times = [
+        other["start_ns"]
+        for other in find_faults(checker, fault["start_ns"], fault["end_ns"], fault["nodes"])
+        if other["action"] == "kill" and other["start_ns"] > fault["start_ns"]
+    ]
+    return min([fault["end_ns"] - 150 * MILLISECOND, *kill_times])
 
 
 def check_holds(checker):
@@ -759,10 +836,7 @@ def check_holds(checker):
             "readout"
         ):
             continue
-        source, end_ns = (
-            int(fault["nodes"][0][8:]),
-            fault["end_ns"] - (600 if fault["action"] != "pause" else 150) * MILLISECOND,
-        )
+        source, end_ns = int(fault["nodes"][0][8:]), find_outage_end(checker, fault)
         keys = [
             key
             for _, key in fired[
@@ -824,8 +898,8 @@ def check_alarms(checker):
                     other["nodes"][0].startswith(("manager", "etcd")) for other in own_faults
                 ):
                     checker.counts["required_alarms"] += 1
-                    # docs/operations.md: a new manager shows a notice while it listens.
-                    is_new = status["sent_ns"] < takeover_times[status["epoch"]] + 3 * SECOND
+                    # docs/guides/shift.md: a new manager shows a notice while it listens.
+                    is_new = status["sent_ns"] < takeover_times[status["epoch"]] + MAX_LISTENING_NS
                     expected = codes[role] | ({"health_unknown"} if is_new else set())
                     if not expected & {code for code, _ in status["alarms"]}:
                         checker.add_violation(
@@ -839,8 +913,8 @@ def has_unmeasured_time(block):
 
 
 def find_omitted_outage_end(checker, run):
-    """docs/luminosity.md: a run whose first block has unmeasured time may omit an outage of the
-    managers. Returns when the client saw the last takeover before that block, and otherwise 0."""
+    """docs/reference/luminosity.md: a run whose first block has unmeasured time may omit an outage
+    of the managers. Returns when the client saw the last takeover before that block, or else 0."""
     for entry, block in checker.ledger["luminosity"]:
         if (block.run, block.index) == (run, 0) and has_unmeasured_time(block):
             statuses = checker.record.statuses
@@ -857,8 +931,14 @@ def check_unmeasured_time(checker):
             checker.add_violation("T2 unmeasured", f"{block} has unmeasured time without a fault")
 
 
+def sum_processor_waits(checker, node, start_ns, end_ns):
+    """Returns how long a thread of `node` has waited for a processor of the host."""
+    waits = checker.record.tool_results.get("processor_waits", [])
+    return sum(wait for name, time, wait in waits if name == node and start_ns < time < end_ns)
+
+
 def check_blame(checker):
-    """Dead time names only a node that a fault involved."""
+    """Dead time names only a node that a fault involved, or that the host did not run."""
     if "fault" in checker.record.settings:
         return
     for run, blocks in checker.blocks.items():
@@ -867,7 +947,12 @@ def check_blame(checker):
                 if reason in REASON_ROLES and index != 65535 and duration > 300 * MILLISECOND:
                     node, origin = f"{REASON_ROLES[reason]}:{index}", checker.origins[run]
                     checker.counts["named_dead_times"] += 1
-                    if (
+                    wait = sum_processor_waits(
+                        checker, node, origin + block.start - SECOND, origin + block.end + SECOND
+                    )
+                    if wait > duration:
+                        checker.counts["named_dead_times_of_starved_nodes"] += 1
+                    elif (
                         not find_faults(
                             checker, origin + block.start - 6 * SECOND, origin + block.end, [node]
                         )
@@ -883,7 +968,8 @@ def check_blame(checker):
                             "T4 blame",
                             (
                                 f"run {run} block {block.index} ({block.start / SECOND:.1f}):"
-                                f" {duration / SECOND:.2f} s for {node};"
+                                f" {duration / SECOND:.2f} s for {node}, which waited"
+                                f" {wait / SECOND:.2f} s for a processor;"
                                 f" {describe_faults(faults, origin)}"
                             ),
                         )
@@ -925,6 +1011,7 @@ def summarize_block(checker, block):
     )
     summary.update(
         selection_errors=sum(bool(o.flags & 2) for o in outcomes),
+        reduced=sum(bool(o.flags & 4) for o in outcomes),
         uncertain_events=uncertain_count,
     )
     summary.update(

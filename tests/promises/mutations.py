@@ -60,11 +60,15 @@ def release_early(record):
     record.overwrite_times[key] = record.selections[key][0].end_ns - 1
 
 
-def list_false_missing_source(record):
+def list_false_missing_source(record, reason=2):
     block = find_block(record, lambda block: block.kept)[1]
     index = next(iter(block.kept))
     block.kept[index] = (1, 0)
-    block.missing.append((5, 0, index, 1))
+    block.missing.append((5, reason, index, 1))
+
+
+def discard_late_fragment(record):
+    list_false_missing_source(record, reason=0)
 
 
 def hide_dead_time(record):
@@ -259,6 +263,11 @@ def raise_false_alarm(record):
     find_running_status(record)["alarms"].append(("storage_down", "storage:1"))
 
 
+def raise_alarm_for_unconfigured_filter(record):
+    node = f"filter:{record.settings['cluster.filters']}"
+    find_running_status(record)["alarms"].append(("filter_unreachable", node))
+
+
 def find_confirmed_command(record):
     return next(command for command in record.commands if command["code"] == 200)
 
@@ -372,9 +381,147 @@ def unmask_fired_event(record):
     append_mask_changes(record, (3, 10), (4, 20))
 
 
+def find_reduced_copies(record):
+    return next(copies for copies in record.stored.values() if copies[0].flags == 4)
+
+
+def remove_record_replica(record):
+    find_reduced_copies(record).pop()
+
+
+def add_record_product(record):
+    for copy in find_reduced_copies(record):
+        copy.products["other"] = b""
+
+
+def delay_record_sync(record):
+    copy = find_reduced_copies(record)[0]
+    record.sync_times[copy.node, copy.batch_key] += 60 * 10**9
+
+
+def reduce_accepted_event(record):
+    block = find_block(record, lambda block: (0, 1) in block.kept.values())[1]
+    block.kept = {index: (4, paths) for index, (_, paths) in block.kept.items()}
+
+
+def change_reduced_count(record):
+    find_running_status(record)["reduced"] += 1
+
+
+def change_reduced_file_count(record):
+    record.stream_files[0].reduced_count += 1
+
+
+def omit_compression(record):
+    next(file for file in record.stream_files if file.is_compressed).is_compressed = False
+
+
+def change_adler32(record):
+    record.manifest_items[0][0]["adler32"] = "00000000"
+
+
+def find_histogram(record):
+    return next(a for a in record.tool_results["histograms"] if a["is_final"] and a["bins"])
+
+
+def fill_twice(record):
+    index, weight_sum, square_sum = (bins := find_histogram(record)["bins"])[0]
+    bins[0] = (index, 2 * weight_sum, 2 * square_sum)
+
+
+def fill_from_losing_call(record):
+    index, weight_sum, _ = (bins := find_histogram(record)["bins"])[0]
+    bins[0] = (index, weight_sum + 1, (weight_sum + 1) ** 2)
+
+
+def hide_omitted_fill(record):
+    find_histogram(record)["bins"].pop()
+
+
+def omit_fills(record):
+    for answer in record.tool_results["histograms"]:
+        answer.update(bins=[], paths=[], filled_events=0, is_complete=False)
+
+
+def accept_forbidden_command(record):
+    record.tool_results["tokens"][0]["code"] = 200
+
+
+def refuse_shift_token(record):
+    record.commands[-1]["code"] = 403
+
+
+def list_playback_block(record):
+    record.tool_results["playback"]["good_blocks"][-1]["1"] = [[0, 0]]
+
+
+def change_played_block(record):
+    run, block, digest = record.played_events[0]
+    record.played_events[0] = (run, block + 1, digest)
+
+
+def lose_fragment_in_restart(record):
+    """Readout 0 loses a fragment that it has read shortly before its first restart or kill."""
+    run, event = list(record.source_processes[0][0])[-200]
+    for block in find_items(record, "outcome"):
+        if block.run == run and 0 <= (index := event - block.first_event) < block.event_count:
+            block.kept[index] = (1, 0)
+            block.missing.append((0, 0, index, 1))
+
+
+def fail_restart(record):
+    record.tool_results["restarts"][0]["state"]["error"] = "error"
+
+
+def raise_version_early(record):
+    record.entries[10].version += 1
+
+
+def finalize_with_old_node(record):
+    next(status for status in record.statuses if status["builds"])["cluster_version"] += 1
+
+
+def add_outage_dead_time(record):
+    for block in find_items(record, "luminosity"):
+        block.dead_times.append((3, 65535, 100_000_000))
+
+
+STREAM_MUTATIONS = {
+    remove_record_replica: "B4 two_copies",
+    add_record_product: "M1 products",
+    delay_record_sync: "S1 sync_order",
+    reduce_accepted_event: "N7 reduction",
+    change_reduced_count: "N7 reduced_count",
+    fill_twice: "N8 fills",
+    fill_from_losing_call: "N8 fills",
+    hide_omitted_fill: "N8 coverage",
+    omit_fills: "N8 omission",
+    accept_forbidden_command: "N10 forbidden_command",
+    refuse_shift_token: "N10 refused_token",
+}
+UPGRADE_MUTATIONS = {
+    lose_fragment_in_restart: "B7 lost_buffer",
+    fail_restart: "N4 restart",
+    raise_version_early: "N5 version",
+    finalize_with_old_node: "N5 old_node",
+}
+OUTAGE_MUTATIONS = {
+    lose_fragment_in_restart: "B7 lost_buffer",
+    add_outage_dead_time: "N6 outage_dead_time",
+}
+DESTINATION_MUTATIONS = {
+    change_reduced_file_count: "N7 reduced_count",
+    omit_compression: "N9 compression",
+    change_adler32: "R2 manifest",
+}
+PLAYBACK_MUTATIONS = {
+    list_playback_block: "N11 playback_quality",
+    change_played_block: "N11 playback_input",
+}
 RAW_MUTATIONS = {
     clear_count_flags: "N1 absent_lower_bound",
     drop_raw_batches: "N2 raw_beyond_count",
+    discard_late_fragment: "N2 raw_late",
     remove_raw_copy: "N3 raw_copies",
     change_raw_payload: "N3 raw_bytes",
 }
@@ -395,6 +542,7 @@ HISTORY_MUTATIONS = {
     settle_open_run: "C10 settled",
     change_dead_time_fraction: "T3 status_fraction",
     raise_false_alarm: "C16 false_alarm",
+    raise_alarm_for_unconfigured_filter: "C16 false_alarm",
     refuse_committed_command: "C1 commands",
     change_repeated_answer: "C2 repetition",
     commit_in_other_run: "C3 other_run",
@@ -445,6 +593,11 @@ CORE_MUTATIONS = {
 }
 MUTATIONS = {
     "clean": CORE_MUTATIONS,
+    "idle+streams+histograms+tokens": STREAM_MUTATIONS,
+    "idle+streams+histograms+transfer": DESTINATION_MUTATIONS,
+    "idle+restarts+playback": PLAYBACK_MUTATIONS,
+    "idle+upgrade+hardware": UPGRADE_MUTATIONS,
+    "outages": OUTAGE_MUTATIONS,
     "quiet": HISTORY_MUTATIONS,
     "raw_tails+hardware": RAW_MUTATIONS,
     "clean+hardware+prescales+transfer": FEATURE_MUTATIONS,

@@ -16,6 +16,7 @@
 
 enum { MAX_PAYLOAD_SIZE = 2400, FAULT_NONE = 0, FAULT_DROP = 1, FAULT_CORRUPT = 2 };
 enum { PATH_COUNT = 70, FIRING_PATH_COUNT = 4 };
+enum { BIN_COUNT = 32768, WEIGHT_MODULUS = 65521 }; /* As in histograms.py. */
 
 /* Bit i of `fired_bits` stands for kFiringPaths[i]. PATHS in profiles.py has the same order. */
 static const uint32_t kFiringPaths[FIRING_PATH_COUNT] = {0, 1, 2, 66};
@@ -44,9 +45,9 @@ typedef struct {
 typedef struct {
   char log_directory[512];
   uint64_t seed, accept_modulus, redraw, sleep_us, fault_modulus, error_modulus, random_state;
-  uint64_t path_modulus, tail_modulus, tail_us;
+  uint64_t path_modulus, tail_modulus, tail_us, fills_histogram;
   uint32_t node_index;
-  int log_descriptor, buffer_log_descriptor;
+  int log_descriptor, buffer_log_descriptor, fragment_log_descriptor;
   void (*set_checksum)(talvik_fragment_header*);
   talvik_trigger* queue;
   size_t queue_head, queue_tail;
@@ -160,9 +161,11 @@ static void* create_instance(const talvik_plugin_context* context, char* error, 
   instance->path_modulus = parse_integer(json, "path_modulus");
   instance->tail_modulus = parse_integer(json, "tail_modulus");
   instance->tail_us = parse_integer(json, "tail_us");
+  instance->fills_histogram = parse_integer(json, "fills_histogram");
   instance->node_index = context->node_index;
   instance->set_checksum = context->set_checksum;
-  instance->log_descriptor = instance->buffer_log_descriptor = -1;
+  instance->log_descriptor = instance->buffer_log_descriptor = instance->fragment_log_descriptor =
+      -1;
   return instance;
 }
 
@@ -174,6 +177,7 @@ static void destroy_instance(void* pointer) {
   }
   if (instance->log_descriptor >= 0) close(instance->log_descriptor);
   if (instance->buffer_log_descriptor >= 0) close(instance->buffer_log_descriptor);
+  if (instance->fragment_log_descriptor >= 0) close(instance->fragment_log_descriptor);
   free(instance->queue);
   free(instance);
 }
@@ -242,6 +246,8 @@ static int write_fragment(Instance* instance, talvik_trigger trigger,
   instance->set_checksum(header);
   if (fault == FAULT_CORRUPT && size == 0) header->checksum ^= 1;
   if (fault == FAULT_CORRUPT && size > 0) payload[mix_word(trigger.event) % size] ^= 16;
+  const uint64_t key[] = {trigger.run, trigger.event};
+  append_log(instance, &instance->fragment_log_descriptor, "fragment", key, sizeof key);
   if (source == 0) { /* The addresses show when the readout overwrites an earlier fragment. */
     if (!traced_instance) {
       traced_instance = instance;
@@ -265,11 +271,20 @@ static void* create_selection(const talvik_selection_context* context, char* err
                               size_t capacity) {
   const talvik_plugin_context common = {.parameters = context->parameters,
                                         .node_index = context->filter_index};
-  return create_instance(&common, error, capacity);
+  Instance* instance = create_instance(&common, error, capacity);
+  if (instance && instance->fills_histogram) {
+    const talvik_axis axis = {"event", BIN_COUNT, 0, BIN_COUNT, NULL};
+    const talvik_histogram histogram = {sizeof histogram, 1, &axis, "calls", NULL};
+    uint32_t id;
+    context->book_histogram(context, &histogram, &id);
+    context->book_path_times(context);
+  }
+  return instance;
 }
 
 /* Path 0 is drawn again at each call if `redraw` is set. The other paths depend only on the event.
- * The product "call" identifies the call, and "padding" has 0 to 20 bytes. */
+ * The product "call" identifies the call, and "padding" has 0 to 20 bytes. A fill identifies the
+ * event by its bin, and the call by its weight. */
 static int select_event(void* pointer, const talvik_event* event, talvik_selection_output* output) {
   Instance* instance = pointer;
   SelectionRecord record = {.event = event->event,
@@ -304,6 +319,11 @@ static int select_event(void* pointer, const talvik_event* event, talvik_selecti
   const uint64_t product[] = {record.event, record.digest, record.monotonic_ns};
   output->add_product(output, "call", product, sizeof product);
   output->add_product(output, "padding", product, record.digest % 21);
+  if (instance->fills_histogram) {
+    const double coordinate = event->event % BIN_COUNT + 0.5;
+    output->fill_histogram(output, 0, &coordinate, 1, 1 + record.monotonic_ns % WEIGHT_MODULUS);
+    output->add_path_time(output, 0, 1000000);
+  }
   append_log(instance, &instance->log_descriptor, "selection", &record, sizeof record);
   if (record.has_failed && error_key >> 63) {
     setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});

@@ -9,9 +9,10 @@ import threading
 import time
 
 from chaos import CHAOS_SCHEDULES
-from cluster import BINARY, Cluster, list_children, send_signal
+from cluster import BINARY, Cluster, list_children, read_processor_waits, send_signal
 from features import FEATURES
 from operator_errors import OPERATOR_SCHEDULES
+from restarts import RESTART_SCHEDULES
 from workload import (
     INITIAL_PRESCALES,
     PATH_STREAMS,
@@ -41,6 +42,7 @@ class Round:
             self.client
         ) = self.hardware = self.final_transfer = self.has_front_ends = None
         self.node_counts = {"trigger": 1, "manager": 3, "filter": 3, "storage": 4, "etcd": 3}
+        self.targets_lowest_filters, self.offline_tasks = False, []
         self.node_counts["readout"] = self.random.choice([16, 16, 24])
         if self.schedule in ("signals", "fault_tables", "mass_crash"):
             self.node_counts["storage"] = self.random.choice([2, 3, 4])
@@ -118,9 +120,21 @@ class Round:
             self.client.wait_until(lambda status: status["ready"], 30)
             self.client.send_command("start")
         self.client.wait_until(lambda status: status["triggered"] > 0, 30)
+        self.background_tasks += [self.sample_processor_waits] * (self.schedule != "clean")
         for task in self.background_tasks:
             self.start_thread(task)
         self.background_threads, self.threads = self.threads, []
+
+    def sample_processor_waits(self):
+        """Records each node of which a thread has waited over 100 ms for a processor in 0.5 s."""
+        waits, totals = self.tool_results.setdefault("processor_waits", []), {}
+        while not self.finish_event.wait(0.5):
+            for node, pid in self.cluster.find_node_pids().items():
+                current = read_processor_waits(pid)
+                wait = max((n - totals.get(path, n) for path, n in current.items()), default=0)
+                totals.update(current)
+                if wait > 100_000_000:
+                    waits.append((node, time.monotonic_ns(), wait))
 
     def start_process(self, command, **keywords):
         process = subprocess.Popen(command, **keywords)
@@ -170,7 +184,9 @@ class Round:
 
     def kill_node(self, node, signal_number=signal.SIGKILL, child_only=False):
         if target := self.find_signal_target(node, child_only):
-            self.record_fault("kill", node)["end_ns"] += 600_000_000  # Covers restart.delay.
+            fault = self.record_fault("kill", node)
+            fault["end_ns"] += 600_000_000  # Covers restart.delay.
+            fault["signal"] = signal_number
             send_signal(target, signal_number)
 
     def pause_node(self, node, wait_function, child_only=False):
@@ -297,6 +313,8 @@ class Round:
                 task()
         finally:
             self.stop_processes()
+        for task in self.offline_tasks:
+            task()
         audit = self.cluster.run_tool(
             "audit", self.cluster.data_directory, "--json", "--allow-lost-trigger-record"
         )
@@ -593,12 +611,13 @@ def run_hardware_faults(state):
             state.hardware.send_signal(signal.SIGPWR)
             state.inject_fault(("trigger", "manager", "readout"))
         else:
-            state.record_fault("link_down", "hardware")
+            fault = state.record_fault("link_down", "hardware")
             state.hardware.send_signal(signal.SIGUSR2)
             state.inject_command()
             state.inject_fault(("trigger", "manager", "readout"))
             time.sleep(state.random.choice([0.1, 0.5, 2.5]))
             state.hardware.send_signal(signal.SIGUSR2)
+            fault["end_ns"] = time.monotonic_ns()
         state.join_threads()
         if state.client.wait_until(lambda status: status["state"] in ("draining", "stopped"), 1):
             state.restart_run()
@@ -665,6 +684,12 @@ def run_launcher_faults(state, tables, inject_function):
     report_path = state.directory / "report.json"
     for fault in json.loads(report_path.read_text())["faults"] if report_path.exists() else []:
         start_ns, end_ns = (origin_ns + int(fault[key] * 1e9) for key in ("start_s", "end_s"))
+        fault["loses_buffer"] = any(
+            "disk" in table
+            and [table["target"]] == fault["nodes"]
+            and abs(float(table["at"][:-1]) - fault["start_s"]) < 1
+            for table in tables
+        )
         state.faults.append(fault | {"start_ns": start_ns, "end_ns": end_ns})
 
 
@@ -742,6 +767,7 @@ def run_straggler(state):
 SCHEDULES = {
     **CHAOS_SCHEDULES,
     **OPERATOR_SCHEDULES,
+    **RESTART_SCHEDULES,
     "clean": run_clean,
     "signals": run_signals,
     "fault_tables": run_fault_tables,
@@ -765,21 +791,22 @@ SCHEDULES = {
     "duplicate_filter": run_duplicate_filter,
     "two_etcd_disks": run_two_etcd_disks,
 }
-# Omits the two etcd disk schedules: docs/outcome-log.md requires an operator if the last disk lags.
+# Omits the two etcd disk schedules: docs/guides/shift.md requires an operator if the last
+# disk lags.
 DEFAULT_PROFILES = [
     "clean",
     "quiet",
-    "chaos+transfer+prescales+aggregators",
+    "chaos+transfer+prescales+lowest_filters",
     "control+hardware+uneven+transfer",
     "sources+optional+uneven",
-    "farm+aggregators+transfer+uneven+tail",
+    "farm+lowest_filters+transfer+uneven+tail",
     "brief+hardware+transfer+prescales",
     "starved",
     "blackout+hardware+transfer",
     "rotation+transfer",
     "future_masks+hardware+optional",
     "device+hardware+uneven",
-    "long+optional+aggregators",
+    "long+optional+lowest_filters",
     "chaos+slow+hardware+optional",
     "chaos+options+overload+uneven+prescales",
     "clean+hardware+prescales+transfer",
@@ -808,4 +835,20 @@ DEFAULT_PROFILES = [
     "edited_menu",
     "raw_tails+hardware",
     "raw_tails+hardware+transfer",
+    "farm+pools+transfer+uneven",
+    "signals+pools+prescales",
+    "chaos+pools+hardware",
+    "idle+streams+histograms+tokens",
+    "idle+streams+histograms+transfer",
+    "idle+restarts+playback",
+    "idle+upgrade+hardware",
+    "outages",
+    "outages+hardware+streams+histograms+transfer",
+    "signals+streams+histograms+tail+tokens",
+    "farm+streams+histograms+pools+transfer",
+    "chaos+hardware+streams+histograms+prescales+transfer",
+    "storage_repair+streams+histograms",
+    "sources+hardware+streams",
+    "sparse+restarts+hardware+tokens",
+    "signals+upgrade+streams+transfer",
 ]

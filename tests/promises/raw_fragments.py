@@ -1,4 +1,4 @@
-"""Loads and checks the raw fragments of docs/connect-your-detector.md."""
+"""Loads and checks the raw fragments of docs/reference/trigger-hardware.md."""
 
 import struct
 from collections import defaultdict, namedtuple
@@ -9,7 +9,7 @@ from workload import DESYNCHRONIZED_SOURCE
 RawFragment = namedtuple("RawFragment", "run source event time payload has_valid_checksum")
 FIRST_RAW_EVENT = 1 << 63
 PAYLOAD_OFFSET = 48 + 32 + 32  # The headers of the batch, of its event and of its fragment.
-DESYNCHRONIZED, FAULT_DROP, FAULT_CORRUPT = 4, 1, 2
+LOST, DESYNCHRONIZED, FAULT_DROP, FAULT_CORRUPT = 0, 4, 1, 2
 
 
 def read_raw_payloads(oracle, data):
@@ -106,19 +106,24 @@ def may_lose_buffer(checker, key, source, seen_ns):
 
 def check_raw_fragments(checker):
     """A fragment that a readout has read is saved raw if it is beyond the run's count, or if its
-    event lists the source as desynchronized."""
-    raw_keys = index_raw_fragments(checker)
+    event lists the source as desynchronized, or a front end as lost."""
+    raw_keys, record = index_raw_fragments(checker), checker.record
+    has_front_ends = record.settings["fragments.plugin"].endswith("hardware_plugins.so")
     rows = {(r.run, r.event): r for r in checker.record.hardware_rows if r.kind == "trigger"}
     for source, processes in checker.record.source_processes.items():
         for key, (_, seen_ns) in (item for process in processes for item in process.items()):
             outcome = checker.outcomes.get(key)
-            if key not in rows or (outcome and outcome.missing.get(source) != DESYNCHRONIZED):
+            reason = outcome.missing.get(source) if outcome else None
+            is_late = reason == LOST and has_front_ends and key in record.read_fragments[source]
+            if key not in rows or (outcome and reason != DESYNCHRONIZED and not is_late):
+                continue
+            if is_late and get_source_fault(checker, (*key, source)) == FAULT_CORRUPT:
                 continue
             if (source == DESYNCHRONIZED_SOURCE and rows[key].is_missed) or (
                 get_source_fault(checker, (*key, source)) == FAULT_DROP
             ):
                 continue
-            case = "desynchronized" if outcome else "beyond_count"
+            case = "late" if is_late else "desynchronized" if outcome else "beyond_count"
             if (*key, source) in raw_keys:
                 checker.counts[f"raw_{case}"] += 1
             elif may_lose_buffer(checker, key, source, seen_ns):

@@ -3,6 +3,7 @@
 import json
 import re
 import struct
+import zlib
 from collections import defaultdict, namedtuple
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ SelectionCall = namedtuple(
 HardwareRow = namedtuple(
     "HardwareRow", "event time monotonic_ns dead_time vetoed run kind type is_missed lag"
 )
+SELECTION_LAYOUT = "<QQQqIHHqII"
 HARDWARE_ROW_KINDS = ("trigger", "veto", "start", "stop", "resync", "power_loss")
 
 
@@ -112,7 +114,7 @@ def load_trigger_record(oracle, directory, entries):
 
 def load_destination(oracle, record, destination):
     """Loads the stream files that the manifests list."""
-    record.stream_files, record.manifest_errors = [], []
+    record.stream_files, record.manifest_items = [], []
     record.completed_runs = {
         int(path.parent.name[4:]) for path in destination.glob("run-*/complete.json")
     }
@@ -120,9 +122,9 @@ def load_destination(oracle, record, destination):
         for item in json.loads(manifest_path.read_text())["files"]:
             data = (manifest_path.parents[1] / item["path"]).read_bytes()
             file = formats.read_stream_file(oracle, data)
-            actual = (file.stream, len(data), len(file.events), oracle.compute_crc32c(data))
-            if actual != (item["stream"], item["size"], item["event_count"], item["crc32c"]):
-                record.manifest_errors.append(f"{item} differs from the file's {actual}")
+            actual = {"stream": file.stream, "size": len(data), "event_count": len(file.events)}
+            actual.update(crc32c=oracle.compute_crc32c(data), adler32=f"{zlib.adler32(data):08x}")
+            record.manifest_items.append((item, actual))
             record.stream_files.append(file)
 
 
@@ -147,8 +149,12 @@ def load_record(directory, library_directory):
         record.source_processes[source].append(
             {(run, event): (scheduled, seen_ns) for event, scheduled, seen_ns, run in rows}
         )
+    record.read_fragments = defaultdict(set)
+    for source, rows in read_logs(directory, "fragment", "<QQ"):
+        # A kill can end the process before the plug-in has returned its last fragment.
+        record.read_fragments[source].update(rows[:-1])
     record.selections = defaultdict(list)
-    for filter_index, rows in read_logs(directory, "selection", "<QQQqIHHqII"):
+    for filter_index, rows in read_logs(directory, "selection", SELECTION_LAYOUT):
         for event, digest, absent_mask, end_ns, run, has_failed, fired_bits, *context in rows:
             fired = sum(
                 1 << path for bit, path in enumerate(PATHS.values()) if fired_bits >> bit & 1
@@ -157,6 +163,11 @@ def load_record(directory, library_directory):
                 filter_index, digest, absent_mask, bool(has_failed), fired, end_ns, *context
             )
             record.selections[run, event].append(call)
+    record.played_events = [
+        (run, block, digest)
+        for _, rows in read_logs(directory / "playback", "selection", SELECTION_LAYOUT)
+        for _, digest, _, _, run, _, _, _, block, _ in rows
+    ]
     record.sync_times = load_sync_times(directory)
     record.overwrite_times = load_overwrite_times(directory)
     data_directory = directory / "data"

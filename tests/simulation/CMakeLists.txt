@@ -11,12 +11,14 @@ target_link_libraries(talvik_simulation_main PRIVATE talvik_simulation)
 add_executable(talvik_simulate $<TARGET_OBJECTS:talvik_simulation_main>)
 target_link_libraries(talvik_simulate PRIVATE talvik_simulation)
 add_test(NAME simulation_seeds COMMAND talvik_simulate --count 2000 --jobs 2)
+add_test(NAME simulation_reduced_seeds
+  COMMAND talvik_simulate --seed 1000000000 --count 200 --jobs 2)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_library(talvik_simulation_test_objects OBJECT ${test_sources})
-target_link_libraries(talvik_simulation_test_objects PUBLIC talvik_simulation GTest::gtest_main)
+target_link_libraries(talvik_simulation_test_objects PUBLIC talvik_simulation GTest::gtest_main GTest::gmock)
 add_executable(talvik_simulation_tests $<TARGET_OBJECTS:talvik_simulation_test_objects>)
-target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main)
+target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main GTest::gmock)
 add_test(NAME simulation_races COMMAND talvik_simulation_tests)
 
 add_subdirectory(farm)

@@ -23,15 +23,26 @@ class BacklogRace : public Race {
 
   /// Returns once an event that fires from now on is decided before the backlog. With an odd
   /// parameter, a new manager then gets the rest. The last event of `backlog` stays undecided.
-  void end_stall() {
+  /// The fresh event is not below `min_event`.
+  void end_stall(EventNumber min_event = 0) {
+    ASSERT_TRUE(wait_for("min_event fires", [&] { return find_unfired_event() >= min_event; }));
     cluster->get_workload().should_hold = [this](uint16_t, EventNumber event) {
       return is_last_event_held && event == backlog.end - 1;
     };
     for (const NodeId filter : kFilters) cluster->get_process(filter).resume();
-    decide_fresh_events(0);
+    const EventNumber fresh_event = find_unfired_event();
+    wait_for("a fresh event is decided", [&] { return is_decided(fresh_event); });
     EXPECT_FALSE(is_decided(backlog.end - 3)) << "oldest first: no event overtook the backlog";
     EXPECT_GT(cluster->get_status(cluster->get_leader()).draining_event_count, 0);
     if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+  }
+
+  /// get_seen_end() includes the generator's lookahead, in which the whole backlog can drain.
+  EventNumber find_unfired_event() {
+    const std::vector<EventHistory>& events = cluster->get_run().events;
+    EventNumber event = events.size();
+    while (!events.at(event - 1).trigger_time_ns) --event;
+    return event;
   }
 
   bool is_decided(EventNumber event) {
@@ -60,17 +71,18 @@ TEST_P(BacklogRace, KeepOldPrescalesForOvertakenEvents) {
   begin_stall();
   cluster->submit_command({.kind = Command::kPrescale, .argument = "0=0 1=2.5 69=2"});
   ASSERT_TRUE(wait_for("the change starts", [&] { return !get_records<PrescaleStart>().empty(); }));
-  end_stall();
+  end_stall(get_records<PrescaleStart>().front().first_event);
   finish_backlog();
   EXPECT_GT(get_records<PrescaleStart>().front().first_event, backlog.end);
 }
 
 TEST_P(BacklogRace, KeepOvertakenEventsCompleteUnderLaterMask) {
   begin_stall();
+  const EventNumber first_masked = get_seen_end();
   cluster->submit_command(
-      {.kind = Command::kMask, .target = kReadout1, .from_event = get_seen_end()});
+      {.kind = Command::kMask, .target = kReadout1, .from_event = first_masked});
   wait_for("the mask is committed", [&] { return !cluster->has_pending_commands(); });
-  end_stall();
+  end_stall(first_masked);
   cluster->submit_command({.kind = Command::kUnmask, .target = kReadout1});
   finish_backlog();
   size_t masked_count = 0;

@@ -6,9 +6,10 @@ namespace {
 
 class BlameRace : public Race {
  protected:
-  void prepare_cluster() {
+  void prepare_cluster(Workload workload = {}) {
     start_cluster({"cluster.readouts=4", "cluster.storage_nodes=2", "trigger.rate=2kHz",
-                   "readout.buffer_size=200kB"});
+                   "readout.buffer_size=200kB"},
+                  workload);
     simulator.run_for(1s);
   }
 
@@ -58,7 +59,7 @@ TEST_P(BlameRace, NameNoStorageNodeIfFiltersReachNone) {
 }
 
 TEST_P(BlameRace, NameNoStorageNodeIfManagersReachNone) {
-  prepare_cluster();
+  prepare_cluster({.accept_fraction = 1});  // Only the kept events fill the buffers.
   EXPECT_GT(measure_share(list_nodes(Role::kStorage), Role::kManager, BusyCause::kStorage), 0.8);
 }
 
@@ -66,6 +67,18 @@ TEST_P(BlameRace, NameStorageNodeThatFiltersDoNotReach) {
   prepare_cluster();
   const NodeId node{Role::kStorage, 1};
   EXPECT_GT(measure_share({node}, Role::kFilter, node), 0.8);
+}
+
+TEST_P(BlameRace, NameNoFilterThatHasOnlyJustGotTheOldestEvent) {
+  prepare_cluster();
+  for (const NodeId filter : list_nodes(Role::kFilter))
+    execute_command(*cluster, {Command::kDrain, filter});
+  simulator.run_for(3s);
+  for (const NodeId filter : list_nodes(Role::kFilter))
+    execute_command(*cluster, {Command::kUndrain, filter});
+  for (int step = 0; step < 1000; ++step, simulator.run_for(1ms))
+    ASSERT_NE(get_status().bottleneck.reason, BusyCause::kSelection) << step;
+  finish_test();
 }
 
 TEST_P(BlameRace, KeepPullTotalsWhenFiltersRestart) {

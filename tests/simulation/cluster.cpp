@@ -4,6 +4,10 @@
 
 #include "config/load.h"
 #include "config/trigger_types.h"
+#include "roles/common/restart_gate.h"
+#include "roles/manager/manager.h"
+#include "roles/readout/readout.h"
+#include "simulation/buffer_faults.h"
 #include "simulation/trace.h"
 #include "wire/pull_messages.h"
 
@@ -93,6 +97,7 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   config_.scenario.seed = workload_.seed;
   network_.on_send = [this](const Message& message) {
     checker_.check_message(message);
+    histograms_.check_message(message);
     if (const auto status = message.decode_as<TriggerStatus>()) {
       is_trigger_driving_ = status->run_time.has_value();
       simulator_.require(status->reading_error.empty() || is_alarm_justified(status->reading_error),
@@ -113,6 +118,8 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   log_.on_request = [this](const LogWrite& write) { checker_.check_request(write); };
   log_.on_commit = [this](const LogWrite& write) {
     checker_.check_commit(write);
+    if (workload_.has_histograms && !write.entry.empty())
+      histograms_.add_entry(decode<LedgerEntry>(write.entry).value());
     if (!write.next.resigned) return;
     const std::string defect = get_status({Role::kManager, write.next.manager}).entry_defect;
     simulator_.require(defect.empty(), "{}", defect);
@@ -131,6 +138,10 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
     nodes_.push_back(id);
     Host& host = *(hosts_[id] = std::make_unique<Host>(simulator, id, settings.max_disk_delay));
     host.transport = &network_.add_process(host.process);
+    if (const NodeId process = get_process_node(config_, id); process != id) {
+      get_process(process).add_guest(host.process);
+      host.previous_source = hosts_.at({id.role, static_cast<uint16_t>(id.index - 1)}).get();
+    }
     if (id.role != Role::kStorage) continue;
     checker_.get_storage().add_node(host.disk.get_file_system());
     host.disk.on_name_change = [this, index = id.index] {
@@ -158,6 +169,14 @@ ClusterStatus Cluster::get_status(NodeId manager) {
 }
 
 void Cluster::start_node(NodeId node) {
+  for (const NodeId hosted : list_hosted_nodes(config_, node)) start_host(hosted);
+}
+
+void Cluster::stop_node(NodeId node, StopMode mode) {
+  for (const NodeId hosted : list_hosted_nodes(config_, node)) stop_host(hosted, mode);
+}
+
+void Cluster::start_host(NodeId node) {
   Host& host = *hosts_.at(node);
   if (host.process.is_running()) return;
   simulator_.trace("fault: start {}", format_node_id(node));
@@ -173,20 +192,58 @@ void Cluster::start_node(NodeId node) {
                    .create_selection = create_pool,
                    .create_disk_queue = [&host] { return host.disk.create_queue(); },
                    .hardware = hardware_.get()});
+  add_restart_gate(node);
   network_.handle_start(node);
 }
 
-void Cluster::stop_node(NodeId node, StopMode mode) {
+// A process that is killed between its acceptance of a restart and its exit also counts as started
+// by it.
+void Cluster::add_restart_gate(NodeId node) {
+  std::optional<RestartResponder>& responder = responders_[node];
+  const uint64_t started_id = responder ? responder->get_accepted_id() : 0;
+  responder.emplace(started_id, Build{"simulated"}, [this, node](uint16_t /*cluster_version*/) {
+    std::promise<std::string> error;
+    error.set_value(program_errors[node]);
+    return error.get_future();
+  });
+  Process& process = get_process(node);
+  auto* manager = dynamic_cast<Manager*>(&process.get_node());
+  auto gate = std::make_unique<RestartGate>(
+      process.get_node(), *hosts_.at(node)->transport, *responder,
+      RestartGate::Process{[this, node](Time) { restart_on_request(node); },
+                           [manager] { return manager == nullptr || manager->is_ready(); }});
+  if (manager != nullptr) {
+    manager->set_restart_sender(
+        [=, gate = gate.get()](NodeId target, const RestartRequest& request, Time now) {
+          if (target == node)
+            manager->handle_restart_report(node, gate->answer_request(request, now), now);
+        });
+  }
+  process.set_gate(std::move(gate));
+}
+
+void Cluster::restart_on_request(NodeId node) {
+  if (on_planned_restart) on_planned_restart(node);
+  const Duration outage = simulator_.draw_duration(5ms, 100ms);
+  if (node.role == Role::kReadout) return request_restart(node, outage);
+  simulator_.schedule(0ns, [=, this, generation = get_process(node).get_generation()] {
+    if (get_process(node).get_generation() != generation) return;
+    stop_node(node, StopMode::kKill);
+    simulator_.schedule(outage, [this, node] { start_node(node); });
+  });
+}
+
+void Cluster::stop_host(NodeId node, StopMode mode) {
   Host& host = *hosts_.at(node);
   simulator_.trace("fault: stop {} mode={}", format_node_id(node), static_cast<int>(mode));
   host.process.stop();
   host.disk_queue.reset();
   host.disk.disarm_crash();
-  network_.handle_stop(node, mode != StopMode::kKill);
-  if (node.role == Role::kReadout) checker_.get_events().observe_readout_stop(node.index);
+  network_.handle_stop(node, mode >= StopMode::kPowerLoss);
+  if (node.role == Role::kReadout) stop_readout(node, mode);
   if (node == kTriggerId) checker_.get_events().observe_trigger_stop();
   is_trigger_driving_ &= node != kTriggerId;
-  if (mode == StopMode::kKill) return;
+  if (mode < StopMode::kPowerLoss) return;
 
   host.process.reset_clock();
   host.disk.get_file_system().lose_power(&simulator_.get_random());
@@ -215,6 +272,61 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
   if (node == kTriggerId) checker_.get_events().check_trigger_times(host.disk.get_file_system());
 }
 
+void Cluster::stop_readout(NodeId node, StopMode mode) {
+  ZeroedMemory& buffer = hosts_.at(node)->buffer;
+  const BufferLayout layout = ReadoutSettings(config_, node.index).layout;
+  EventChecker& events = checker_.get_events();
+  events.observe_readout_stop(node.index);
+  if (mode == StopMode::kKill || buffer.get_bytes().empty()) return;
+  if (mode == StopMode::kDamagedBuffer) {
+    const bool damages_directories = simulator_.draw_chance(0.3);
+    const std::vector<EventNumber> damaged_events =
+        damage_buffer(buffer.get_bytes(), layout, damages_directories, simulator_.get_random());
+    for (const EventNumber event : damaged_events)
+      events.observe_buffer_loss(node.index, {event, event + 1});
+    if (!damages_directories) return;
+  } else if (mode == StopMode::kStaleBuffer) {
+    make_buffer_stale(buffer.get_bytes(), layout, simulator_.get_random());
+  } else {
+    buffer = {};
+  }
+  events.observe_buffer_loss(node.index, {0, UINT64_MAX});
+}
+
+void Cluster::request_restart(NodeId readout, Duration outage) {
+  const NodeId process = get_process_node(config_, readout);
+  if (!get_process(process).is_running()) return;
+  simulator_.trace("fault: request a restart of {}", format_node_id(process));
+  for (const NodeId hosted : list_hosted_nodes(config_, process)) {
+    Process& host = get_process(hosted);
+    host.post(0ns,
+              [&host](Time now) { dynamic_cast<Readout&>(host.get_node()).request_exit(now); });
+  }
+  // The caller may be a task of that process, which must not stop inside it.
+  simulator_.schedule(1ms, [=, this, generation = get_process(process).get_generation()] {
+    poll_exit(process, generation, outage);
+  });
+}
+
+void Cluster::poll_exit(NodeId process, uint64_t generation, Duration outage) {
+  if (get_process(process).get_generation() != generation) return;
+  const std::vector<NodeId> nodes = list_hosted_nodes(config_, process);
+  const auto get_readout = [this](NodeId node) -> const Readout& {
+    return dynamic_cast<const Readout&>(get_process(node).get_node());
+  };
+  const auto can_exit = [&](NodeId node) {
+    return get_process(node).is_responsive() &&
+           get_readout(node).can_exit(get_process(node).get_local_time());
+  };
+  if (!std::ranges::all_of(nodes, can_exit))
+    return simulator_.schedule(1ms, [=, this] { poll_exit(process, generation, outage); });
+  for (const NodeId node : nodes) {
+    if (!get_readout(node).awaits_fragments()) checker_.get_events().observe_held_exit(node.index);
+  }
+  stop_node(process, StopMode::kKill);
+  simulator_.schedule(outage, [this, process] { start_node(process); });
+}
+
 void Cluster::corrupt_disk(NodeId storage_node) {
   checker_.get_storage().observe_damage(storage_node.index, true);
   get_disk(storage_node).corrupt_file();
@@ -238,11 +350,13 @@ bool Cluster::is_alarm_justified(std::string_view reading_error) {
       const std::string prefix =
           fmt::format("next_event={} has no trigger record and no fragment", event + 1);
       if (!reading_error.starts_with(prefix) ||
-          checker_.get_events().get_witnesses(run, event) != 0 ||
+          (checker_.get_events().get_witnesses(run, event) != 0 &&
+           !unwitnessed_events_.contains({run, event})) ||
           (!hardware_run.unrecorded_events.contains(event) &&
            !is_acknowledged_record_lost(hardware_run, disk, run, event))) {
         continue;
       }
+      unwitnessed_events_.emplace(run, event);
       for (EventNumber first = hardware_->find_read_end(run, event); first <= event; ++first) {
         if (reading_error == fmt::format("{} from event={} on", prefix, first)) return true;
       }
@@ -271,9 +385,11 @@ void Cluster::probe_readout(NodeId readout) {
       (run.events[index].holding_sources >> readout.index & 1) == 0) {
     return;
   }
-  const FragmentRequest request{event.first, {event.second, 1}, 1};
+  const NodeId process = get_process_node(config_, readout);
+  FragmentRequest request{event.first, {event.second, 1}, 1};
+  request.source_offset = readout.index - process.index;
   // No request of a real filter may wait behind it.
-  network_.probe_node({Network::kProbeId, readout, FragmentRequest::kType, encode(request)});
+  network_.probe_node({Network::kProbeId, process, FragmentRequest::kType, encode(request)});
 }
 
 void Cluster::sample_outages() {
@@ -285,7 +401,8 @@ void Cluster::sample_outages() {
     const bool is_missed_by_manager = network_.is_impaired(readout, get_leader());
     const bool is_missed_by_filters = std::ranges::none_of(nodes_, [&](NodeId node) {
       return node.role == Role::kFilter && get_process(node).is_responsive() &&
-             !network_.is_impaired(node, readout) && !network_.is_impaired(node, get_leader());
+             !network_.is_impaired(node, get_process_node(config_, readout)) &&
+             !network_.is_impaired(node, get_leader());
     });
     checker_.get_recovery().observe_source(
         source, {.duration = kSampleInterval,

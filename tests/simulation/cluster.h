@@ -1,8 +1,10 @@
 // The production state machines, wired to the simulated environment and to the checkers.
 #pragma once
 
+#include "simulation/histogram_checker.h"
 #include "simulation/host.h"
 #include "simulation/ledger_checker.h"
+#include "wire/restart_responder.h"
 
 namespace talvik::simulation {
 
@@ -18,9 +20,12 @@ struct ClusterSettings {
 Config create_config(const ClusterSettings& settings);
 
 enum class StopMode : uint8_t {
-  kKill,       ///< The page cache survives, and the peers notice at once.
-  kPowerLoss,  ///< Unsynced writes are lost or torn, and the peers notice late.
-  kOldDisk,    ///< A power loss, after which the disk holds its last backup.
+  kKill,           ///< The page cache and a readout's buffer survive, and the peers notice at once.
+  kLostBuffer,     ///< A kill, after which a readout's buffer is empty.
+  kStaleBuffer,    ///< Likewise, and it is that of another ledger, run, source or layout.
+  kDamagedBuffer,  ///< Likewise, and some of its fragments or directory entries are corrupt.
+  kPowerLoss,      ///< Unsynced writes are lost or torn, and the peers notice late.
+  kOldDisk,        ///< A power loss, after which the disk holds its last backup.
   kEmptyDisk,
   kForeignDisk,   ///< Storage only: the disk holds the ledger of another cluster.
   kReleasedDisk,  ///< Likewise, from before ledgers had an identity.
@@ -42,6 +47,7 @@ class Cluster {
   TriggerHardware* get_hardware() { return hardware_.get(); }
   Process& get_process(NodeId node) { return hosts_.at(node)->process; }
   Disk& get_disk(NodeId node) { return hosts_.at(node)->disk; }
+  PageModel& get_pages(NodeId readout) { return hosts_.at(readout)->pages; }
   /// The history of the latest run.
   const RunHistory& get_run();
   NodeId draw_node(Role role);
@@ -53,9 +59,17 @@ class Cluster {
   /// If set, sees each message that a node sends.
   std::function<void(const Message&)> on_send;
 
-  /// Does nothing if `node` is running.
+  /// The result of a node's check of the installed program, if it fails.
+  std::map<NodeId, std::string> program_errors;
+  /// If set, sees each node that accepts a RestartRequest, before it stops.
+  std::function<void(NodeId)> on_planned_restart;
+
+  /// Does nothing if `node` is running. Both act on all sources of a readout process.
   void start_node(NodeId node);
   void stop_node(NodeId node, StopMode mode);
+  /// Acts as SIGTERM on a readout's process, which starts again `outage` after its exit. Does
+  /// nothing unless it is running.
+  void request_restart(NodeId readout, Duration outage);
   void corrupt_disk(NodeId storage_node);
 
   /// Repeats `command` as the HTTP client does, until a manager commits or refuses it.
@@ -63,6 +77,12 @@ class Cluster {
   bool has_pending_commands() const { return !pending_requests_.empty(); }
 
  private:
+  void start_host(NodeId node);
+  void add_restart_gate(NodeId node);
+  void restart_on_request(NodeId node);
+  void stop_host(NodeId node, StopMode mode);
+  void stop_readout(NodeId node, StopMode mode);
+  void poll_exit(NodeId process, uint64_t generation, Duration outage);
   bool is_alarm_justified(std::string_view reading_error);
   void probe_readout(NodeId readout);
   void sample_outages();
@@ -72,13 +92,17 @@ class Cluster {
   Config config_;
   Workload workload_;
   LedgerChecker checker_;
+  HistogramChecker histograms_{simulator_};
   Network network_;
   LogModel log_;
   std::unique_ptr<TriggerHardware> hardware_;
   std::vector<NodeId> nodes_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
+  std::map<NodeId, std::optional<RestartResponder>> responders_;
   bool is_trigger_driving_ = false;                // Its present process has taken over the run.
   std::pair<RunNumber, EventNumber> counted_end_;  // Of the events that a trigger has passed on.
+  // An alarm has named them while no readout held a fragment. It outlasts a fragment's arrival.
+  std::set<std::pair<RunNumber, EventNumber>> unwitnessed_events_;
   uint64_t request_count_ = 0;
   std::set<uint64_t> pending_requests_;
 };

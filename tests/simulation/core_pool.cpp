@@ -15,6 +15,14 @@ void CorePool::occupy_core(Duration duration) {
   busy_time_ += duration;
 }
 
+void CorePool::stall_cores(Duration duration) {
+  const Duration end_time = simulator_.get_time() + duration;
+  while (idle_times_.top() < end_time) {
+    idle_times_.pop();
+    idle_times_.push(end_time);
+  }
+}
+
 void CorePool::schedule_queue() {
   simulator_.schedule(idle_times_.top() - simulator_.get_time(), [this] {
     while (!run_queue_.empty() && idle_times_.top() <= simulator_.get_time()) {

@@ -20,6 +20,8 @@ class CorePool {
   void run_task(Simulator::Task task);
   /// Occupies the core that is idle first for `duration`.
   void occupy_core(Duration duration);
+  /// No core starts a task for `duration`.
+  void stall_cores(Duration duration);
   /// The mean time for which a core was occupied.
   Duration get_busy_time() const { return busy_time_ / static_cast<int64_t>(idle_times_.size()); }
 

@@ -1,7 +1,5 @@
 // Commands that are committed while the trigger node is absent. The run's times must agree with the
 // client's clock, and its vetoes with the hardware's log.
-#include <gtest/gtest-spi.h>
-
 #include "format/time_accounting.h"
 #include "simulation/hardware_fixture.h"
 
@@ -64,6 +62,13 @@ class DeadTimeRace : public HardwareFixture {
     return found != dead_times.end() ? found->duration : 0ns;
   }
 
+  /// Returns the live time of run 2 by the hardware's log, or 0 for the generator.
+  Duration measure_hardware_live_time() {
+    if (!has_hardware()) return {};
+    const auto count = static_cast<int64_t>(get_hardware().get_run(2).trigger_times_ns.size());
+    return Duration(1s) * count / static_cast<int64_t>(kRateHz);
+  }
+
   void restart_managers() {
     for (const NodeId node : cluster->get_nodes()) {
       if (node.role == Role::kManager) restart_node(node, StopMode::kKill);
@@ -71,7 +76,9 @@ class DeadTimeRace : public HardwareFixture {
   }
 
   /// Stops the run. The device counts no vetoes in `uncounted_time` of the dead time.
-  void check_totals(Duration uncounted_time = {}) {
+  /// `ambiguous_time` is the live time of an outage with an undelivered pause or stop. As much of
+  /// that pause must be unmeasured dead time.
+  void check_totals(Duration uncounted_time = {}, Duration ambiguous_time = {}) {
     if (last_command_ != Command::kStop) send_command(Command::kStop);
     wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
     const CounterCorrections corrections = get_records<TriggerProgress>().back().corrections;
@@ -81,7 +88,8 @@ class DeadTimeRace : public HardwareFixture {
       if (block.run == 2) totals.extend(block.interval);
     }
     const Duration dead_time = sum_dead_times(totals.dead_times);
-    EXPECT_NEAR(to_seconds(get_active_time(totals)), to_seconds(running_time_), kToleranceSeconds);
+    EXPECT_NEAR(to_seconds(get_active_time(totals) - ambiguous_time), to_seconds(running_time_),
+                kToleranceSeconds);
     EXPECT_NEAR(to_seconds(get_live_time(totals)),
                 static_cast<double>(totals.end_event - cluster->get_run().first_event) / kRateHz,
                 kToleranceSeconds);
@@ -92,8 +100,8 @@ class DeadTimeRace : public HardwareFixture {
     const Duration stopped_time =
         has_hardware() || was_cut_off_ ? length - running_time_ - paused_time_ : 0ns;
     EXPECT_LE(stopped_time, simulator.get_time() - command_time_ + 10ms);
-    EXPECT_NEAR(to_seconds(totals.paused_time), to_seconds(paused_time_ + stopped_time),
-                kToleranceSeconds);
+    EXPECT_NEAR(to_seconds(totals.paused_time + ambiguous_time),
+                to_seconds(paused_time_ + stopped_time), kToleranceSeconds);
     if (has_hardware()) {
       const HardwareRun& log = get_hardware().get_run(2);
       EXPECT_EQ(totals.vetoed_count + corrections.paused_vetoed_count, log.vetoed_count);
@@ -106,6 +114,7 @@ class DeadTimeRace : public HardwareFixture {
     EXPECT_EQ(status.run_time + status.unreported_time, length);
     EXPECT_EQ(status.paused_time, totals.paused_time);
     EXPECT_EQ(sum_dead_times(status.dead_times), dead_time);
+    EXPECT_GE(get_dead_time(BusyCause::kUnmeasured), ambiguous_time);
     EXPECT_EQ(status.vetoed, totals.vetoed_count);
     EXPECT_NEAR(to_seconds(status.uncounted_time), to_seconds(uncounted_time), kToleranceSeconds);
     finish_test();
@@ -129,6 +138,10 @@ TEST_P(CommandInOutage, AgreeWithClientClockAndHardwareLog) {
   simulator.run_for(1s);
   if (command == Command::kResume) send_command(Command::kPause);
   simulator.run_for(1s);
+  // A trigger node that is cut off still reads its hardware.
+  const bool is_ambiguous =
+      outage != Outage::kCutOff && (command == Command::kPause || command == Command::kStop);
+  const Duration earlier_live_time = is_ambiguous ? measure_hardware_live_time() : 0ns;
   set_outage(outage, true);
   simulator.run_for(3s);
   send_command(command);
@@ -141,6 +154,8 @@ TEST_P(CommandInOutage, AgreeWithClientClockAndHardwareLog) {
     EXPECT_NEAR(to_seconds(status.run_time - status.paused_time + status.unreported_time),
                 to_seconds(get_running_time()), kToleranceSeconds);
   }
+  const Duration ambiguous_time =
+      is_ambiguous ? measure_hardware_live_time() - earlier_live_time : 0ns;
   set_outage(outage, false);
   Duration uncounted_time{};
   if (has_hardware() && (command == Command::kStart || command == Command::kResume)) {
@@ -153,7 +168,7 @@ TEST_P(CommandInOutage, AgreeWithClientClockAndHardwareLog) {
   simulator.run_for(2s);
   if (command == Command::kPause) send_command(Command::kResume);
   simulator.run_for(1s);
-  check_totals(uncounted_time);
+  check_totals(uncounted_time, ambiguous_time);
 }
 
 INSTANTIATE_TEST_SUITE_P(Table, CommandInOutage,
@@ -169,6 +184,7 @@ TEST_P(DeadTimeRace, KeepEveryPauseOfOutageAcrossManagerRestart) {
   prepare_cluster();
   send_command(Command::kStart);
   simulator.run_for(1s);
+  const Duration earlier_live_time = measure_hardware_live_time();
   set_outage(Outage::kKilled, true);
   simulator.run_for(3s);
   for (int index = 0; index < 48; ++index) {
@@ -176,15 +192,17 @@ TEST_P(DeadTimeRace, KeepEveryPauseOfOutageAcrossManagerRestart) {
     simulator.run_for(100ms);
   }
   restart_managers();
+  const Duration ambiguous_time = measure_hardware_live_time() - earlier_live_time;
   set_outage(Outage::kKilled, false);
   simulator.run_for(2s);
-  check_totals();
+  check_totals({}, ambiguous_time);
 }
 
 TEST_P(DeadTimeRace, FireNoGeneratorTriggerInPauseDuringHang) {
   prepare_cluster();
   send_command(Command::kStart);
   simulator.run_for(1s);
+  const Duration earlier_live_time = measure_hardware_live_time();
   set_outage(Outage::kHung, true);
   // Only the hardware may use its credit in the pause.
   simulator.run_for(has_hardware() ? 3s : 0s);
@@ -192,9 +210,10 @@ TEST_P(DeadTimeRace, FireNoGeneratorTriggerInPauseDuringHang) {
   simulator.run_for(1500ms);
   send_command(Command::kResume);
   cluster->get_network().add_delay(cluster->get_leader(), kTriggerId, 10ms);
+  const Duration ambiguous_time = measure_hardware_live_time() - earlier_live_time;
   set_outage(Outage::kHung, false);
   simulator.run_for(1s);
-  check_totals();
+  check_totals({}, ambiguous_time);
 }
 
 TEST_P(DeadTimeRace, RevokeOnlyProvisionalTotalsAtRestartOfAllNodes) {
@@ -231,6 +250,30 @@ TEST_P(DeadTimeRace, ChargeHangToTriggerAlthoughManagerAnswersLate) {
   EXPECT_GT(get_dead_time(kTriggerId), 3500ms);
   EXPECT_LT(get_dead_time(manager), 1s);
   finish_test();
+}
+
+TEST_P(DeadTimeRace, ChargeRestartedTriggerOnlyWithOutageThatManagerObserved) {
+  prepare_cluster();
+  send_command(Command::kStart);
+  simulator.run_for(1s);
+  std::vector<NodeId> managers = cluster->get_nodes();
+  std::erase_if(managers, [](NodeId node) { return node.role != Role::kManager; });
+  for (const NodeId node : managers) cluster->stop_node(node, StopMode::kKill);
+  simulator.run_for(6s);
+  set_outage(Outage::kKilled, true);
+  const Duration kill_time = simulator.get_time();
+  for (const NodeId node : managers) cluster->start_node(node);
+  simulator.run_for(8s);
+  set_outage(Outage::kKilled, false);
+  const Duration outage_time = simulator.get_time() - kill_time;
+  simulator.run_for(3s);
+  EXPECT_GT(get_dead_time(kTriggerId), 4s);
+  EXPECT_LT(get_dead_time(kTriggerId), outage_time + 250ms);
+  // The credit has covered the first part of the managers' outage.
+  const Duration earlier_dead_time = sum_dead_times(get_status().dead_times) - outage_time;
+  ASSERT_GT(earlier_dead_time, 1s);
+  EXPECT_GT(get_dead_time(BusyCause::kUnknown), earlier_dead_time - 250ms);
+  check_totals();
 }
 
 TEST_P(DeadTimeRace, MeasureAllTimeOfFailoverAndOfOneBlockedLink) {
@@ -319,7 +362,7 @@ TEST_P(DeadTimeRace, KeepScheduledPauseThatLaterManagerCannotDate) {
   start_cluster({"cluster.managers=1", "trigger.rate=2kHz", "manager.source_timeout=60s"});
   stop_run();
   const NodeId manager = cluster->get_leader();
-  cluster->stop_node(kReadout0, StopMode::kKill);
+  cluster->stop_node(kReadout0, StopMode::kLostBuffer);
   send_command(Command::kStart);
   simulator.run_for(100ms);
   send_command(Command::kPause);
@@ -432,6 +475,7 @@ TEST_P(HardwareDeadTimeRace, KeepPauseOfOutageThatEndsWithTriggers) {
   send_command(Command::kStart);
   simulator.run_for(1s);
   get_faults().on_counters = [](talvik_trigger_counters&, int& result) { result = TALVIK_PENDING; };
+  const Duration earlier_live_time = measure_hardware_live_time();
   get_hardware().loss_probability = 1;
   simulator.run_for(2s);
   send_command(Command::kPause);
@@ -443,9 +487,10 @@ TEST_P(HardwareDeadTimeRace, KeepPauseOfOutageThatEndsWithTriggers) {
   wait_for("a trigger fires",
            [&] { return get_hardware().get_run(2).get_next_event() > end_event; });
   simulator.run_for(10ms);
+  const Duration ambiguous_time = measure_hardware_live_time() - earlier_live_time;
   get_faults().on_counters = nullptr;
   simulator.run_for(1s);
-  check_totals();
+  check_totals({}, ambiguous_time);
 }
 
 TEST_P(HardwareDeadTimeRace, KeepUnreadDeadTimeBeforeStopAcrossPowerLoss) {
@@ -522,7 +567,6 @@ TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounte
   EXPECT_NEAR(to_seconds(get_dead_time(BusyCause::kUnmeasured)), 2, 0.05);
 }
 
-// A known issue, so the check is expected to fail.
 TEST_P(HardwareDeadTimeRace, KeepBusyTimeAmongDenseRecordsBeforeUndeliveredPause) {
   start_hardware({"readout.buffer_size=2MB"});
   get_hardware().loss_probability = 1;
@@ -541,7 +585,8 @@ TEST_P(HardwareDeadTimeRace, KeepBusyTimeAmongDenseRecordsBeforeUndeliveredPause
   stop_run();
   const ClusterStatus status = get_status();
   EXPECT_NEAR(to_seconds(status.paused_time + sum_dead_times(status.dead_times)), 1, 0.05);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(status.paused_time, 250ms), "paused_time");
+  EXPECT_LT(status.paused_time, 250ms);
+  EXPECT_GT(get_dead_time(BusyCause::kUnmeasured), 750ms);
 }
 
 // The event query denies the events beyond `totals` if `trigger_reading_time` follows the request.
@@ -624,6 +669,11 @@ TEST_P(HardwareDeadTimeRace, ReportBusyCauseWithinMarginOfBusyLevel) {
   get_hardware().credit_margin = 200;
   cluster->get_workload().should_hold = [](uint16_t, EventNumber) { return true; };
   wait_for("the hardware is busy", [&] { return get_hardware_run().vetoed_count > 500; });
+  // Each fragment below the largest size frees some credit, and so ends busy for one reading.
+  for (EventNumber event = 0; event != get_hardware_run().get_next_event();) {
+    event = get_hardware_run().get_next_event();
+    simulator.run_for(100ms);
+  }
   EXPECT_TRUE(get_status().busy_cause);
 }
 

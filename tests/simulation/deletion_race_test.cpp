@@ -6,19 +6,22 @@ namespace {
 
 class DeletionRace : public Race {
  protected:
-  /// The log is unavailable for `outage` from the first write of a prune that expires in 200 ms.
+  /// The log is unavailable for `outage` from the first write with a `Record`, of a prune that
+  /// expires in 200 ms.
+  template <typename Record = OperatorAction>
   void prune_during_outage(Duration outage) {
     start_cluster({"cluster.managers=1"});
     cluster->submit_command({Command::kStop});
     wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
     simulator.run_for(100ms);
-    const auto has_action = [](const LogWrite* write) {
+    const auto has_record_type = [](const LogWrite* write) {
       const auto entry = write != nullptr ? decode<LedgerEntry>(write->entry) : std::nullopt;
-      return entry && !entry->records.empty() &&
-             std::holds_alternative<OperatorAction>(entry->records.front());
+      return entry && std::ranges::any_of(entry->records, [](const LedgerRecord& record) {
+               return std::holds_alternative<Record>(record);
+             });
     };
     cluster->get_log().choose_fault = [=, this](uint16_t /*manager*/, const LogWrite* write) {
-      if (!outage_end_ && has_action(write)) outage_end_ = simulator.get_time() + outage;
+      if (!outage_end_ && has_record_type(write)) outage_end_ = simulator.get_time() + outage;
       return outage_end_ && simulator.get_time() < *outage_end_ ? LogFault::kLoseRequest
                                                                 : LogFault::kNone;
     };
@@ -35,6 +38,13 @@ class DeletionRace : public Race {
 TEST_P(DeletionRace, PruneAfterTimelyAnnouncement) {
   prune_during_outage(0ms);
   EXPECT_EQ(get_records<RunPrune>().size(), 1);
+  EXPECT_EQ(std::ranges::count(get_records<Notice>(), Notice::kDeletion, &Notice::kind), 0);
+}
+
+TEST_P(DeletionRace, RecordThatSecondWriteCommittedAfterExpiry) {
+  prune_during_outage<RunPrune>(300ms);
+  EXPECT_EQ(get_records<RunPrune>().size(), 1);
+  EXPECT_EQ(std::ranges::count(get_records<Notice>(), Notice::kDeletion, &Notice::kind), 1);
 }
 
 TEST_P(DeletionRace, PruneNothingIfFirstWriteCommitsAfterExpiry) {

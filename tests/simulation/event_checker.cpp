@@ -32,14 +32,26 @@ const FragmentHeader& get_header(ByteView bytes) {
   return *reinterpret_cast<const FragmentHeader*>(bytes.data());
 }
 
+// The last 16 bytes of an empty fragment and the first 16 of the next look like a header whose
+// event number consists of its run and source. Only its checksum tells a true header with that
+// number.
+bool is_false_header(const FragmentHeader& header, ByteView rest) {
+  if (header.event != (EventNumber{header.source} << 32 | header.run)) return false;
+  const Bytes aligned(rest.begin(), rest.end());
+  return aligned.size() < get_fragment_size(header.payload_size) ||
+         header.checksum != compute_fragment_checksum(get_header(aligned));
+}
+
 // A later part of a response may begin within a fragment. Returns `part` from its first header on.
 Bytes skip_partial_fragment(SourceId source, const FragmentResponse& response, ByteView part) {
   for (size_t offset = round_up(response.offset, alignof(FragmentHeader)) - response.offset;
        offset + sizeof(FragmentHeader) <= part.size(); offset += alignof(FragmentHeader)) {
     FragmentHeader header{};
     std::memcpy(&header, &part[offset], sizeof header);
-    if (header.run == response.run && header.source == source &&
-        header.event - response.events.first < response.events.count) {
+    if (header.run == response.run && header.source >= source &&
+        header.source <= source + response.appended_count &&
+        header.event - response.events.first < response.events.count &&
+        !is_false_header(header, part.subspan(offset))) {
       part = part.subspan(offset);
       return {part.begin(), part.end()};
     }
@@ -153,6 +165,12 @@ bool EventChecker::follows_misnumbered_fragment(SourceId source, RunNumber run,
          (hardware_ != nullptr && hardware_->is_counter_wrong(source, run, event));
 }
 
+// Each trigger that the front end has missed since its last reset lowers the number.
+EventNumber EventChecker::get_fragment_number(SourceId source, EventNumber event) const {
+  if (hardware_ == nullptr) return event;
+  return event - hardware_->count_missed_triggers(source, get_run(), event);
+}
+
 void EventChecker::attach_hardware(TriggerHardware& hardware) {
   hardware_ = &hardware;
   hardware.on_repeated_start = [this] {
@@ -163,6 +181,15 @@ void EventChecker::attach_hardware(TriggerHardware& hardware) {
     simulator_.require(
         run.reserved_end <= run.first_event && std::ranges::none_of(run.events, has_witness),
         "reused number: run={} starts again after triggers that a node knows", get_run());
+    for (size_t index = 0; index < run.events.size(); ++index) {
+      const EventNumber event = run.first_event + index;
+      for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+        if (contains(run.events[index].holding_sources, source) ||
+            workload_.get_fault(source, get_run(), event) == FragmentFault::kLate) {
+          run.stale_fragments.emplace(source, get_fragment_number(source, event));
+        }
+      }
+    }
     run.events.clear();
   };
   hardware.on_fire = [this](const talvik_trigger& trigger) {
@@ -199,7 +226,8 @@ void EventChecker::replace_trigger(const talvik_trigger& trigger) {
   if (event.is_replaced && event.trigger_time_ns == trigger.time_ns) return;
   simulator_.require(may_replace_trigger(trigger.run, trigger.event),
                      "reused number: run={} event={} is replaced", trigger.run, trigger.event);
-  if (!std::exchange(event.is_replaced, true)) event.original_type = event.trigger_type.value_or(0);
+  if (!std::exchange(event.is_replaced, true))
+    event.original_type = event.trigger_type.value_or(event.original_type);
   event.outdated_sources |= event.triggered_sources | event.holding_sources;
   if (event.trigger_time_ns != trigger.time_ns) event.current_sources = 0;
   event.trigger_time_ns = trigger.time_ns;
@@ -260,9 +288,12 @@ void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigg
 }
 
 void EventChecker::check_event(RunNumber run, EventNumber event,
-                               std::span<const FragmentHeader* const> fragments) {
+                               std::span<const FragmentHeader* const> fragments, bool is_stored) {
   // Without the record, nothing contradicts fragments that all belong to one other trigger.
-  bool may_be_misnumbered = get_event(run, event).lacks_stamp;
+  // check_selected_type refuses the verdict of a selection whose assignment cannot commit.
+  bool may_be_misnumbered =
+      get_event(run, event).lacks_stamp ||
+      (!is_stored && hardware_ != nullptr && get_event(run, event).lacks_type);
   for (size_t source = 0; source < fragments.size(); ++source) {
     may_be_misnumbered &=
         fragments[source] == nullptr || follows_misnumbered_fragment(source, run, event);
@@ -317,6 +348,7 @@ void EventChecker::observe_credit(SourceId source, const TriggerCredit& credit) 
   credits_[source] = credit;
   if (credit.run != get_run()) return;
   RunHistory& run = runs_.back();
+  if (credit.resync_count == run.resync_count) run.unreset_sources &= ~get_bit(source);
   const auto restart = run.restart_events.find(source);
   if (restart == run.restart_events.end() || restart->second != UINT64_MAX) return;
   // Hardware may have fired more triggers than the readout knows.
@@ -325,12 +357,28 @@ void EventChecker::observe_credit(SourceId source, const TriggerCredit& credit) 
                         : credit.next_event;
 }
 
+void EventChecker::observe_held_exit(SourceId source) {
+  for (EventHistory& event : runs_.back().events)
+    event.recovered_sources |= get_bit(source) & event.triggered_sources;
+}
+
 void EventChecker::observe_readout_stop(SourceId source) {
   runs_.back().restart_events[source] = UINT64_MAX;
   for (EventHistory& event : runs_.back().events) {
+    event.recovered_sources |= get_bit(source) & event.holding_sources;
     event.triggered_sources &= ~get_bit(source);
+  }
+}
+
+void EventChecker::observe_buffer_loss(SourceId source, EventInterval events) {
+  RunHistory& run = runs_.back();
+  for (size_t index = 0; index < run.events.size(); ++index) {
+    const EventNumber number = get_fragment_number(source, run.first_event + index);
+    if (number < events.first || number >= events.end) continue;
+    EventHistory& event = run.events[index];
     event.holding_sources &= ~get_bit(source);
     event.current_sources &= ~get_bit(source);
+    event.recovered_sources &= ~get_bit(source);
   }
 }
 
@@ -363,7 +411,8 @@ void EventChecker::observe_record_damage(const std::string& path) {
 }
 
 // The generator lacks a stamp only if it has lost its record, an excluded readout may hold the
-// fragment, and no other readout can receive the trigger again.
+// fragment, and no other readout can receive the trigger again; or if a later event was decided by
+// then, and no readout still knows the trigger.
 void EventChecker::check_assignment(const Assignment& assignment) {
   const RunHistory& run = runs_.at(assignment.run);
   for (uint32_t index = 0; index < assignment.events.count; ++index) {
@@ -375,6 +424,11 @@ void EventChecker::check_assignment(const Assignment& assignment) {
     // An assignment whose result cannot commit starts a selection too.
     if (time < 0ns || (is_substitute && may_replace_trigger(assignment.run, event)))
       get_event(assignment.run, event).lacks_type = true;
+    if (time >= 0ns && !is_substitute && hardware_ == nullptr) {
+      EventHistory& history = get_event(assignment.run, event);
+      if (!history.is_replaced)
+        history.original_type = get_trigger_type(assignment.trigger_types, index);
+    }
     if (is_decided(assignment.run, event) ||
         assignment.trigger_incarnation != run.trigger_incarnation) {
       continue;
@@ -384,7 +438,9 @@ void EventChecker::check_assignment(const Assignment& assignment) {
       const SourceSet excluded = get_excluded_sources(assignment.run, event);
       const bool lacks_receiver = excluded != 0 && (excluded | get_restarted_sources(run, event)) ==
                                                        get_bit(config_.cluster.readouts) - 1;
-      simulator_.require(may_lose_hardware_records(assignment.run) ||
+      const bool is_stamp_unrecoverable =
+          event < run.lost_decided_end && may_replace_trigger(assignment.run, event);
+      simulator_.require(may_lose_hardware_records(assignment.run) || is_stamp_unrecoverable ||
                              (event < run.lost_record_end && lacks_receiver),
                          "lost stamp: run={} event={} is assigned without it", assignment.run,
                          event);
@@ -401,9 +457,15 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
   Bytes aligned_part;
   if (response.offset > 0) {
     payload = aligned_part = skip_partial_fragment(source, response, payload);
-    if (!payload.empty()) event = get_header(payload).event;
+    if (payload.empty()) return;
+    event = get_header(payload).event;
+    source = get_header(payload).source;
   }
   for (; payload.size() >= sizeof(FragmentHeader); ++event) {
+    if (event == response.events.get_end()) {
+      event = response.events.first;
+      ++source;
+    }
     const FragmentHeader& fragment = get_header(payload);
     if (payload.size() < get_fragment_size(fragment.payload_size)) return;
     payload = payload.subspan(get_fragment_size(fragment.payload_size));
@@ -464,6 +526,7 @@ void EventChecker::check_record(const LedgerRecord& record) {
                  [this](const TriggerReservation& reservation) { add_reservation(reservation); },
                  [this](const Resync& resync) {
                    if (!resync.counter_origin) return;
+                   runs_.back().unreset_sources |= get_desynchronized_sources();
                    ++runs_.back().resync_count;
                    runs_.back().counter_origin = *resync.counter_origin;
                  },
@@ -485,6 +548,9 @@ void EventChecker::add_reservation(const TriggerReservation& reservation) {
   if (std::exchange(run.trigger_incarnation, reservation.incarnation) != reservation.incarnation &&
       run.has_lost_record) {
     run.lost_record_end = run.reserved_end;
+    const auto last = std::find_if(run.events.rbegin(), run.events.rend(),
+                                   std::mem_fn(&EventHistory::is_decided));
+    run.lost_decided_end = run.first_event + (run.events.rend() - last);
   }
 }
 
@@ -570,15 +636,20 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   const bool is_incomplete = (missing_sources | masked_sources) != 0;
   const PathList paths = menus_.add_outcome(event, verdict.fired_paths);
   const bool is_kept = missing_sources != 0 || !paths.empty() || verdict.error;
-  const int flags =
+  const bool is_reduced =
+      menus_.has_reduced_streams() && !paths.empty() && paths[0] != kPhysicsPath;
+  const int whole_flags =
       (is_incomplete ? kEventIncomplete : 0) | (verdict.error ? kEventSelectionError : 0);
+  const int flags = is_reduced ? kEventReduced : whole_flags;
   const auto kept = std::ranges::find(outcome.kept, index, &KeptEvent::index);
   simulator_.require(kept == outcome.kept.end()
                          ? !is_kept
                          : is_kept && kept->flags == flags && kept->get_paths() == paths,
                      "wrong verdict: run={} event={}", outcome.run, event);
   RunHistory& run = runs_.back();
-  ++(!is_kept ? run.rejected_count : is_incomplete ? run.incomplete_count : run.accepted_count);
+  run.reduced_count += is_reduced ? 1 : 0;
+  uint64_t& whole_count = is_incomplete ? run.incomplete_count : run.accepted_count;
+  ++(is_kept && !is_reduced ? whole_count : run.rejected_count);
 }
 
 bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReason reason) {
@@ -600,7 +671,12 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
   }
   const SourceSet excluded_sources = get_excluded_sources(get_run(), event);
   // It had received the trigger that the generator then replaced.
-  if (history.is_replaced && contains(excluded_sources, source) &&
+  // A restart loses the announcements, even if the fragments survive.
+  // Part of a damaged buffer may survive too, but only a fragment that exists has a wrong stamp.
+  const SourceSet restarted_sources =
+      get_restarted_sources(run, event) &
+      (reason == MissingReason::kLost ? history.recovered_sources : ~SourceSet{0});
+  if (history.is_replaced && contains(excluded_sources | restarted_sources, source) &&
       (reason == MissingReason::kDesynchronized || reason == MissingReason::kLost)) {
     return true;
   }
@@ -612,14 +688,17 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kCorrupt:
       return fault == FragmentFault::kCorrupt;
     case MissingReason::kDesynchronized:
-      return follows_misnumbered_fragment(source, get_run(), event) &&
+      return (follows_misnumbered_fragment(source, get_run(), event) ||
+              run.stale_fragments.contains({source, event})) &&
              is_justified(source, event, MissingReason::kLost);
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
       if (fault != FragmentFault::kDelay) unexplained_losses_.emplace_back(source, event);
-      if (contains(history.triggered_sources, source)) {
+      if (contains(history.triggered_sources | history.recovered_sources, source)) {
         return fault == FragmentFault::kDelay && may_skip_trigger(source, event);
       }
+      // The generator cannot announce a trigger that has fired, and whose stamp is lost.
+      if (hardware_ == nullptr && history.lacks_stamp && event < run.lost_decided_end) return true;
       return contains(
           get_restarted_sources(run, event) | excluded_sources | history.uncredited_sources,
           source);
@@ -691,10 +770,9 @@ void EventChecker::check_raw_tail() {
        ++event) {
     const EventHistory& history = get_event(get_run(), event);
     for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-      const EventNumber number = event - hardware_->count_missed_triggers(source, get_run(), event);
       simulator_.require(
           !contains(history.holding_sources & ~get_excluded_sources(get_run(), event), source) ||
-              number < run.decided_below ||
+              get_fragment_number(source, event) < run.decided_below ||
               hardware_->is_fragment_faulty(source, get_run(), event) ||
               run.raw_fragments.contains({source, history.trigger_time_ns.value_or(-1)}),
           "lost tail: run={} stopped without saving the fragment of source={} event={}", get_run(),
@@ -704,13 +782,28 @@ void EventChecker::check_raw_tail() {
 }
 
 SourceSet EventChecker::get_witnesses(RunNumber run, EventNumber event) {
-  SourceSet witnesses = get_event(run, event).holding_sources & ~get_excluded_sources(run, event);
+  // A restarted readout cannot vouch that it has received every trigger. check_raw_tail covers it.
+  const EventHistory& history = get_event(run, event);
+  SourceSet witnesses =
+      history.holding_sources & ~history.recovered_sources & ~get_excluded_sources(run, event);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
     if (follows_misnumbered_fragment(source, run, event) ||
         is_faulty(hardware_, source, run, event))
       witnesses &= ~get_bit(source);
   }
   return witnesses;
+}
+
+// True if `source` holds the fragment of a later trigger under the number `event`.
+bool EventChecker::holds_lagging_fragment(SourceId source, EventNumber event) const {
+  const RunHistory& run = runs_.back();
+  for (EventNumber later = event + 1; later < run.first_event + run.events.size(); ++later) {
+    if (contains(run.events[later - run.first_event].holding_sources, source) &&
+        get_fragment_number(source, later) == event) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Only a marked run omits a trigger. With the hardware's counter, one fragment confirms a trigger.
@@ -721,12 +814,15 @@ bool EventChecker::may_omit_event(EventNumber event) {
   const SourceSet witnesses = get_witnesses(get_run(), event);
   if (!hardware_->get_run(get_run()).has_lost_power)
     return witnesses == 0 || event >= hardware_->frozen_count;
-  SourceSet answering_sources = 0;
+  SourceSet voting_sources = 0;
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-    if (workload_.answers_type(source, get_event(get_run(), event).trigger_type.value()))
-      answering_sources |= get_bit(source);
+    const bool is_excluded = contains(get_excluded_sources(get_run(), event), source);
+    if (workload_.answers_type(source, get_event(get_run(), event).trigger_type.value()) ||
+        (!is_excluded && holds_lagging_fragment(source, event))) {
+      voting_sources |= get_bit(source);
+    }
   }
-  return event > run.luminosity.end_event || witnesses == 0 || witnesses != answering_sources;
+  return event > run.luminosity.end_event || witnesses == 0 || witnesses != voting_sources;
 }
 
 void EventChecker::check_hardware_counters() {
@@ -749,8 +845,15 @@ void EventChecker::check_hardware_counters() {
     if (run.damaged_blocks.contains(block)) damaged_vetoed_count += count;
   }
   const Duration damaged_time = std::ssize(run.damaged_blocks) * config_.trigger.luminosity_block;
-  // The run goes on until the trigger node sees the power loss.
-  const Duration unmeasured_time = expected.has_lost_power ? run.unmeasured_time : 0ns;
+  // The run goes on until the trigger node sees the power loss, which excuses no earlier commit.
+  const Duration unmeasured_time =
+      expected.has_lost_power
+          ? std::min(run.unmeasured_time, run.luminosity.end_time - run.powered_time)
+          : 0ns;
+  const Duration max_run_time = run.stop_time - run.get_earliest_origin() + expected.skipped_time;
+  simulator_.require(!expected.has_lost_power || run.luminosity.end_time < max_run_time + 10ms,
+                     "wrong dead time: run={} ends at {:.4f}s, but stopped at {:.4f}s", get_run(),
+                     to_seconds(run.luminosity.end_time), to_seconds(max_run_time));
   simulator_.require(
       (excess_time > -1ms || expected.has_lost_power) &&
           excess_time - unmeasured_time <
@@ -767,6 +870,8 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
   simulator_.require(progress.checksum != 0, "trigger record: block={} has no checksum",
                      progress.interval.luminosity_block);
   runs_.back().trigger_checksums[progress.interval.luminosity_block] = progress.checksum;
+  if (hardware_ != nullptr && !hardware_->get_run(progress.run).has_lost_power)
+    runs_.back().powered_time = progress.interval.end_time;
   const uint64_t paused_vetoed_count = progress.corrections.paused_vetoed_count;
   const uint64_t previous_count =
       std::exchange(runs_.back().paused_vetoed_count, paused_vetoed_count);

@@ -27,7 +27,8 @@ using SourceSet = uint32_t;
 struct EventHistory {
   std::optional<int64_t> trigger_time_ns;   ///< Set once a readout has received the trigger.
   std::optional<TriggerType> trigger_type;  ///< Likewise.
-  TriggerType original_type = 0;            ///< Set with `is_replaced`.
+  /// Of the trigger that `is_replaced`. It may have reached only a filter, in an assignment.
+  TriggerType original_type = 0;
   bool is_decided = false;
   bool lacks_stamp = false;  ///< A manager has assigned it without its trigger's record.
   bool lacks_type = false;   ///< Likewise, also by an assignment whose result cannot commit.
@@ -37,9 +38,11 @@ struct EventHistory {
   /// The time and type of the trigger that a readout has received, unless it was a substitute.
   std::optional<std::pair<int64_t, TriggerType>> original_trigger;
   SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
-  SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
-  SourceSet outdated_sources = 0;   ///< They have received it with a stamp that was replaced.
-  SourceSet current_sources = 0;    ///< The `holding_sources` whose fragment has the current stamp.
+  SourceSet holding_sources = 0;    ///< Their buffer has taken the fragment.
+  /// Their process has ended, which excuses no loss: it held the fragment, or its exit was planned.
+  SourceSet recovered_sources = 0;
+  SourceSet outdated_sources = 0;  ///< They have received it with a stamp that was replaced.
+  SourceSet current_sources = 0;   ///< The `holding_sources` whose fragment has the current stamp.
   /// The hardware fired it beyond their credit, in an overrun or after they were down or masked.
   SourceSet uncredited_sources = 0;
 };
@@ -55,6 +58,7 @@ struct RunHistory {
   Duration inactive_time{};   ///< Their dead and paused time.
   Duration
       unmeasured_time{};    ///< Of that: with this reason, or paused in a block that lacks a count.
+  Duration powered_time{};  ///< The run time that the ledger had before the hardware lost power.
   Duration start_time{};    ///< The simulated time of the RunStart's commit.
   Duration stop_time{};     ///< The simulated time at which `state` became kStopped.
   Duration command_time{};  ///< The simulated time that the RunStart names.
@@ -64,21 +68,25 @@ struct RunHistory {
   uint32_t resync_count = 0;
   uint32_t trigger_stop_count = 0;
   uint64_t accepted_count = 0;
+  uint64_t reduced_count = 0;  ///< A part of `rejected_count`.
   uint64_t rejected_count = 0;
   uint64_t incomplete_count = 0;
   SourceSet excluded_sources = 0;  ///< Down or masked at any time in the run.
   /// By restarted readout: the first event that its process can receive. UINT64_MAX until its
   /// first credit.
   std::map<SourceId, EventNumber> restart_events;
-  bool has_lost_record = false;     ///< A fault has changed or removed one of its trigger files.
-  bool has_damaged_record = false;  ///< Such a fault has corrupted a byte.
-  Duration record_loss_time{};      ///< The simulated time of the latest such fault.
-  EventNumber lost_record_end = 0;  ///< `reserved_end` at the last restart after that fault.
+  bool has_lost_record = false;      ///< A fault has changed or removed one of its trigger files.
+  bool has_damaged_record = false;   ///< Such a fault has corrupted a byte.
+  Duration record_loss_time{};       ///< The simulated time of the latest such fault.
+  EventNumber lost_record_end = 0;   ///< `reserved_end` at the last restart after that fault.
+  EventNumber lost_decided_end = 0;  ///< After the highest event that was decided at that restart.
   /// The sums of the committed UnknownTypeCount records, by luminosity block.
   std::map<uint32_t, uint64_t> unknown_type_counts;
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.
   std::set<uint32_t> damaged_blocks;
   EventNumber counter_origin = 0;  ///< Of the latest resync.
+  /// They were desynchronized before it, and their readouts have sent no credit that follows it.
+  SourceSet unreset_sources = 0;
   EventNumber reserved_end = 0;
   uint64_t trigger_incarnation = 0;
   std::map<uint32_t, uint64_t> trigger_checksums;  // By luminosity block.
@@ -86,6 +94,8 @@ struct RunHistory {
   std::set<std::pair<uint32_t, std::string>> conditions;  ///< The recorded blocks and versions.
   /// The source and the stamp of each fragment in a committed RawBatch.
   std::set<std::pair<SourceId, int64_t>> raw_fragments;
+  /// The source and the number of each fragment from before the hardware started the run again.
+  std::set<std::pair<SourceId, EventNumber>> stale_fragments;
 
   /// The run clock read 0 no earlier than this simulated time.
   Duration get_earliest_origin() const { return has_lost_start_time ? command_time : start_time; }
@@ -120,15 +130,24 @@ class EventChecker final : public WorkloadObserver {
 
   void observe_trigger(SourceId source, const talvik_trigger& trigger) override;
   void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
+  void check_input(RunNumber run, EventNumber event,
+                   std::span<const FragmentHeader* const> fragments) override {
+    check_event(run, event, fragments, /*is_stored=*/false);
+  }
+  /// `fragments` are those of a committed batch if `is_stored`, and otherwise of a selection.
   void check_event(RunNumber run, EventNumber event,
-                   std::span<const FragmentHeader* const> fragments) override;
+                   std::span<const FragmentHeader* const> fragments, bool is_stored = true);
   void check_context(RunNumber run, EventNumber event, uint16_t filter,
                      const EventContext& context) override;
   void observe_credit(SourceId source, const TriggerCredit& credit);
   void observe_raw_write(const RawWrite& write, ByteView payload) {
     raw_payloads_[write.contents].assign(payload.begin(), payload.end());
   }
+  /// The readout is about to exit, and claims that it misses no fragment.
+  void observe_held_exit(SourceId source);
   void observe_readout_stop(SourceId source);
+  /// The stopped readout's buffer has lost the fragments that carry the numbers `events`.
+  void observe_buffer_loss(SourceId source, EventInterval events);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_lost_start_time(RunNumber run) { runs_.at(run).has_lost_start_time = true; }
   /// The trigger's `disk` has replaced one that had `previous_files`.
@@ -184,6 +203,8 @@ class EventChecker final : public WorkloadObserver {
   void check_unknown_type_count(const TriggerInterval& block);
   void check_selected_block(EventNumber event, uint32_t luminosity_block);
   void check_offered_count(const TriggerInterval& interval);
+  EventNumber get_fragment_number(SourceId source, EventNumber event) const;
+  bool holds_lagging_fragment(SourceId source, EventNumber event) const;
   bool may_omit_event(EventNumber event);
   void add_raw_batch(const RawBatch& batch);
   void check_raw_tail();

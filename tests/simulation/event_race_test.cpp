@@ -79,12 +79,19 @@ class EventRace : public Race {
 
   /// Leaves the odd events of one block of each filter undecided.
   void create_holes() {
-    wait_for_assignment([&](EventRange events, NodeId filter) {
-      if (!held_events[filter.index].empty()) return false;
+    const auto hold_block = [&](EventRange events, NodeId filter) {
+      if (events.count < 2 || !held_events[filter.index].empty()) return false;
       block = events;
+      first_filter = filter;
       hold_events(filter, 1, 2);
-      return !held_events[0].empty() && !held_events[1].empty();
-    });
+      return true;
+    };
+    wait_for_assignment(hold_block);
+    // One filter has enough slots for every block.
+    const NodeId drained_filter = first_filter;
+    cluster->submit_command({Command::kDrain, drained_filter});
+    wait_for_assignment(hold_block);
+    execute_command(*cluster, {Command::kUndrain, drained_filter});
     wait_for_unheld_events(block.get_end() + kBlockEvents);
   }
 

@@ -1,6 +1,7 @@
 // The readouts as witnesses of a run's events, when the trigger hardware or the trigger's disk
 // loses or falsifies them. The checkers compare each run with the hardware's own log.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/hardware_fixture.h"
 
@@ -30,6 +31,30 @@ class EvidenceRace : public HardwareFixture {
     cluster->stop_node(kTriggerId, mode);
     simulator.run_for(outage);
     cluster->start_node(kTriggerId);
+  }
+
+  /// The managers get no message from the trigger until `discard_trigger_reports`.
+  void delay_trigger_reports() {
+    cluster->get_network().should_delay = [](const Message& message) {
+      return message.sender == kTriggerId && message.receiver.role == Role::kManager;
+    };
+  }
+
+  void discard_trigger_reports() {
+    for (const NodeId node : cluster->get_nodes())
+      cluster->get_network().break_connection(kTriggerId, node, 1ms);
+    cluster->get_network().should_delay = nullptr;
+  }
+
+  /// Cuts the trigger's power, and damages the start and the middle of the last but one file of its
+  /// record. Its first chunk alone may be too short to matter.
+  void damage_trigger_record() {
+    const auto files = cluster->get_disk(kTriggerId).get_file_system().get_durable_files();
+    const auto& [path, inode] = *std::prev(files.end(), 2);
+    inode->durable.at(10) ^= 1;
+    inode->durable.at(inode->durable.size() / 2) ^= 1;
+    cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
+    cluster->get_checker().get_events().observe_record_damage(path);
   }
 
   void misnumber_fragment(EventNumber event, uint64_t offset) {
@@ -145,6 +170,93 @@ TEST_P(EvidenceRace, DecideEventsThatWaitInFrontEndsAfterPowerLoss) {
   EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
 }
 
+TEST_P(EvidenceRace, DrainFullReadoutBeforeCountingAnnouncedEventsAfterPowerLoss) {
+  start_cluster({"cluster.readouts=1", "trigger.rate=2kHz", "readout.buffer_size=20kB",
+                 "manager.source_timeout=5s"},
+                {.large_fraction = 0}, HardwareSettings{.has_flow_control = true});
+  wait_for_events(1000);
+  make_hardware_busy();
+  // The credit is for fragments of the earlier mean size.
+  cluster->get_workload().large_fraction = 1;
+  get_hardware().set_credit_margin(2);
+  // Nothing is committed, so the fragments of the last announced events wait in the front end.
+  cluster->get_disk(kTriggerId).begin_failure(Disk::Failure::kReadOnly);
+  simulator.run_for(1s);
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  cluster->get_disk(kTriggerId).end_failure();
+  const EventNumber announced_end = get_hardware_run().get_next_event();
+  get_hardware().set_credit_margin(0);
+  simulator.run_for(100ms);
+  ASSERT_GT(get_hardware_run().get_next_event(), announced_end);
+  get_hardware().lose_power();
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
+}
+
+TEST_P(EvidenceRace, DrainFullReadoutThatConfirmsDisputedCountAtStop) {
+  start_cluster({"cluster.readouts=2", "trigger.rate=2kHz", "readout.buffer_size=20kB",
+                 "manager.source_timeout=1s"},
+                {.large_fraction = 0},
+                HardwareSettings{.record_capacity = 0, .has_flow_control = true});
+  wait_for_events(1000);
+  make_hardware_busy();
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  // The credit is for fragments of the earlier mean size, so readout:0 fills. readout:1 keeps room.
+  cluster->get_workload().large_fraction = 1;
+  get_hardware().should_miss_trigger = [](SourceId source, EventNumber event) {
+    return source == 1 && event % 16 != 0;
+  };
+  get_hardware().set_credit_margin(0);
+  simulator.run_for(500ms);
+  execute_command(*cluster, {Command::kStop});
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
+  EXPECT_FALSE(cluster->get_run().is_count_lower_bound);
+}
+
+TEST_P(EvidenceRace, CountEventsUpToHeldFragmentThatLateOnesFollow) {
+  start_hardware({"cluster.readouts=1"}, {.record_capacity = 0});
+  std::deque<Bytes> old_fragments;
+  EventNumber last_event = UINT64_MAX;
+  get_hardware().faulty_sources = 1;
+  get_faults().on_fragments = [&](SourceId, const talvik_fragment_batch& batch, size_t& count) {
+    const std::span fragments(batch.fragments, count);
+    for (const FragmentHeader* header : fragments) {
+      const auto* bytes = reinterpret_cast<const uint8_t*>(header);
+      if (old_fragments.size() < 4)
+        old_fragments.emplace_back(bytes, bytes + get_fragment_size(header->payload_size));
+    }
+    const auto is_dropped = [&](const FragmentHeader* header) {
+      return header->event == last_event - 5 || header->event >= last_event;
+    };
+    count = std::remove_if(fragments.begin(), fragments.end(), is_dropped) - fragments.begin();
+  };
+  wait_for_events(20);
+  make_hardware_busy();
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  last_event = get_hardware_run().get_next_event() + 10;
+  get_hardware().set_credit_margin(0);
+  simulator.run_until([&] { return get_hardware_run().get_next_event() > last_event; }, 1s, 10us);
+  get_hardware().set_credit_margin(1'000'000);
+  simulator.run_for(100ms);
+  get_hardware().injected_fragments = old_fragments;
+  execute_command(*cluster, {Command::kStop});
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(finish_marked_run().decided_below, last_event);
+}
+
+TEST_P(EvidenceRace, WaitOneSourceTimeoutForDisputedCountAtStop) {
+  start_hardware(kLongSourceTimeout, {.record_capacity = 0});
+  make_hardware_busy();
+  change_counters([](auto& counters) { ++counters.next_event; });
+  const Duration start_time = simulator.get_time();
+  finish_exact_run();
+  EXPECT_LT(cluster->get_run().stop_time - start_time, 6s);
+}
+
 TEST_P(EvidenceRace, EndAtMissedTriggerAfterPowerLoss) {
   start_hardware({"cluster.readouts=2", "readout.buffer_size=400kB"});
   cluster->stop_node(kTriggerId, StopMode::kKill);
@@ -202,6 +314,114 @@ TEST_P(EvidenceRace, ReuseNoNumberAfterPowerLossBeforeFirstCount) {
   EXPECT_EQ(cluster->get_run().decided_below, hardware_run.get_next_event());
   get_faults() = {};
   finish_test();
+}
+
+// The trigger asks only for the first event, and a restarted readout has had no arrival to report.
+TEST_P(EvidenceRace, ReuseNoNumberIfRecoveredBufferLacksFirstFragment) {
+  start_hardware({"cluster.readouts=1"});
+  stop_run();
+  const HardwareRun& hardware_run = get_hardware().get_run(2);
+  get_faults().on_trigger_transition = [](uint32_t /*kind*/, int& result) {
+    result = TALVIK_PENDING;
+  };
+  get_hardware().faulty_sources = 1;
+  get_faults().on_fragments = [](SourceId, const talvik_fragment_batch& batch, size_t& count) {
+    for (FragmentHeader* header : std::span(batch.fragments, count))
+      header->checksum += header->event <= GetParam() ? 1 : 0;
+  };
+  execute_command(*cluster, {Command::kStart});
+  wait_for("the hardware fires", [&] { return hardware_run.trigger_times_ns.size() > 40; });
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  get_hardware().lose_power();
+  simulator.run_for(100ms);
+  get_faults() = {};
+  restart_node(kReadout0, StopMode::kKill);
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_TRUE(cluster->get_run().is_count_lower_bound);
+  EXPECT_GE(cluster->get_run().raw_fragments.size(), 30);
+  finish_test();
+}
+
+// The trigger's request reaches the restarted readout before any message that identifies the run.
+TEST_P(EvidenceRace, ReuseNoNumberIfRestartedReadoutHasHeardNoManager) {
+  start_hardware({"cluster.readouts=1", "manager.source_timeout=5s"});
+  stop_run();
+  const HardwareRun& hardware_run = get_hardware().get_run(2);
+  get_faults().on_trigger_transition = [](uint32_t /*kind*/, int& result) {
+    result = TALVIK_PENDING;
+  };
+  execute_command(*cluster, {Command::kStart});
+  wait_for("the hardware fires", [&] { return hardware_run.trigger_times_ns.size() > 40; });
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  get_hardware().lose_power();
+  simulator.run_for(100ms);
+  get_faults() = {};
+  cluster->stop_node(kReadout0, StopMode::kKill);
+  cluster->start_node(kTriggerId);
+  simulator.run_for(700ms);
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.receiver == kReadout0 &&
+           (message.sender.role == Role::kManager || message.type == TriggerBatch::kType);
+  };
+  cluster->start_node(kReadout0);
+  simulator.run_for(500ms);
+  cluster->get_network().should_delay = nullptr;
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, hardware_run.get_next_event());
+  finish_test();
+}
+
+// The restarted readout gets neither a count nor a run clock, so only its buffer shows the restart.
+TEST_P(EvidenceRace, RecordGapOfDamagedBufferAfterPowerLossBeforeFirstCount) {
+  start_hardware();
+  stop_run();
+  const HardwareRun& hardware_run = get_hardware().get_run(2);
+  get_faults().on_trigger_transition = [](uint32_t /*kind*/, int& result) {
+    result = TALVIK_PENDING;
+  };
+  execute_command(*cluster, {Command::kStart});
+  wait_for("the hardware fires", [&] { return hardware_run.trigger_times_ns.size() > 40; });
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  get_hardware().lose_power();
+  get_faults() = {};
+  simulator.run_for(100ms);
+  restart_node(kReadout1, StopMode::kDamagedBuffer);
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, hardware_run.get_next_event());
+  EXPECT_GT(cluster->get_run().incomplete_count, 0);
+  finish_test();
+}
+
+// The counter of source 1 lags, so it holds a later fragment under the number of an event whose
+// type it does not answer.
+TEST_P(EvidenceRace, EndCountAtFragmentOfLaggingPartialSourceAfterPowerLoss) {
+  start_cluster(kLongSourceTimeout, {.has_trigger_types = true}, HardwareSettings{});
+  TypeSchedule types(cluster->get_config().scenario.generator.type_fractions, GetParam());
+  types.start_run(1, 0);
+  EventNumber recorded_end = get_hardware_run().get_next_event() + 20;
+  while (types.draw_type(recorded_end) != 0 || types.draw_type(recorded_end + 1) != kForwardType)
+    ++recorded_end;
+  get_hardware().should_miss_trigger = [=, this](SourceId source, EventNumber event) {
+    if (event > recorded_end) get_hardware().credit_margin = 1'000'000;
+    return source < 2 && event + source == recorded_end + 1;
+  };
+  get_faults().on_records = [=](std::span<talvik_trigger_record> records, size_t& count) {
+    while (count > 0 && records[count - 1].event >= recorded_end) --count;
+  };
+  get_faults().on_counters = [=](const talvik_trigger_counters& counters, int& result) {
+    if (result == TALVIK_OK && counters.next_event > recorded_end) result = TALVIK_PENDING;
+  };
+  wait_for("all triggers fire",
+           [&] { return get_hardware_run().get_next_event() == recorded_end + 2; });
+  simulator.run_for(10ms);
+  get_hardware().lose_power();
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  get_hardware().should_miss_trigger = nullptr;
+  const RunHistory& run = finish_marked_run();
+  EXPECT_EQ(run.decided_below, recorded_end);
+  EXPECT_TRUE(run.raw_fragments.contains({0, get_hardware_run().trigger_times_ns[recorded_end]}));
 }
 
 TEST_P(EvidenceRace, InventNoEventForJumpOfBusyHardware) {
@@ -308,6 +528,28 @@ TEST_P(EvidenceRace, KeepClockStepAsDeadTimeAcrossRestart) {
               to_seconds(Duration(get_hardware_run().dead_time_ns)) + 1, 0.005);
 }
 
+TEST_P(EvidenceRace, CountMeasuredDeadTimeOnceAfterDamageToRecord) {
+  start_hardware(
+      {"trigger.rate=500Hz", "trigger.luminosity_block=50ms", "manager.source_timeout=5s"});
+  make_hardware_busy();
+  get_hardware().set_credit_margin(0);
+  wait_for_events(100);
+  delay_trigger_reports();
+  simulator.run_for(300ms);
+  // The damaged part counts as dead, so the record has more dead time than the hardware.
+  damage_trigger_record();
+  discard_trigger_reports();
+  simulator.run_for(500ms);
+  // The stop freezes the hardware's counter before further dead time can absorb the surplus.
+  execute_command(*cluster, {Command::kStop});
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const Duration excess_time =
+      cluster->get_run().inactive_time - Duration(get_hardware_run().dead_time_ns);
+  EXPECT_GT(excess_time, 0ns);
+  EXPECT_LE(excess_time, 50ms);
+}
+
 TEST_P(EvidenceRace, ResyncWithoutBlameIfMostFrontEndsLagWithoutRecords) {
   start_hardware({"cluster.readouts=3", "fragments.required=false"}, {.record_capacity = 0});
   const EventNumber missed_event = get_hardware_run().get_next_event() + 10;
@@ -370,7 +612,7 @@ TEST_P(EvidenceRace, AnnounceLostTriggersOfGeneratorWhileReadoutIsDown) {
   simulator.run_for(100ms);
   const bool is_paused = GetParam() > 1;
   is_paused ? cluster->get_process(kReadout1).pause()
-            : cluster->stop_node(kReadout1, StopMode::kKill);
+            : cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
   for (const NodeId node : cluster->get_nodes())
     cluster->get_network().break_connection(kTriggerId, node, 1ms);
@@ -391,7 +633,7 @@ TEST_P(EvidenceRace, ReportDownReadoutAsCauseWhileLostTriggersWait) {
     return message.sender == kTriggerId && message.receiver == kReadout0;
   };
   simulator.run_for(100ms);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
   for (const NodeId node : cluster->get_nodes())
     cluster->get_network().break_connection(kTriggerId, node, 1ms);
@@ -421,7 +663,7 @@ TEST_P(EvidenceRace, KeepFragmentsOfPausedReadoutIfGeneratorLosesItsDisk) {
   cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
   for (const NodeId node : cluster->get_nodes())
     cluster->get_network().break_connection(kTriggerId, node, 1ms);
-  if (!std::exchange(is_readout_delayed, false)) restart_node(kReadout0, StopMode::kKill);
+  if (!std::exchange(is_readout_delayed, false)) restart_node(kReadout0, StopMode::kLostBuffer);
   cluster->start_node(kTriggerId);
   wait_for("it is down", [&] { return cluster->get_run().excluded_sources != 0; });
   simulator.run_for(500ms);
@@ -476,7 +718,7 @@ TEST_P(EvidenceRace, DisputeNoEventsBeforeThePositionOfRestartedReadouts) {
     return message.type == TriggerRecords::kType ||
            (status && status->totals.end_event == end_event);
   };
-  for (const NodeId node : {kReadout0, kReadout1}) restart_node(node, StopMode::kKill);
+  for (const NodeId node : {kReadout0, kReadout1}) restart_node(node, StopMode::kLostBuffer);
   cluster->start_node(kTriggerId);
   simulator.run_for(300ms);
   cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
@@ -712,24 +954,35 @@ TEST_P(EvidenceRace, ReplaceDamagedTriggersThatLedgerHasNotCounted) {
   start_cluster({"trigger.rate=500Hz", "trigger.arrivals=periodic", "trigger.lookahead=500ms",
                  "trigger.luminosity_block=50ms", "readout.buffer_size=400kB",
                  "manager.source_timeout=5s"});
-  cluster->get_network().should_delay = [](const Message& message) {
-    return message.sender == kTriggerId && message.receiver.role == Role::kManager;
-  };
+  delay_trigger_reports();
   // The record gains more luminosity blocks than the first status of the next process reports.
   simulator.run_for(1200ms);
-  const auto files = cluster->get_disk(kTriggerId).get_file_system().get_durable_files();
-  const auto& [path, inode] = *std::prev(files.end(), 2);
-  inode->durable.at(10) ^= 1;
-  cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
-  cluster->get_checker().get_events().observe_record_damage(path);
-  for (const NodeId node : cluster->get_nodes())
-    cluster->get_network().break_connection(kTriggerId, node, 1ms);
-  cluster->get_network().should_delay = nullptr;
+  damage_trigger_record();
+  discard_trigger_reports();
   cluster->start_node(kTriggerId);
   wait_for_events(1000);
   const RunHistory& run = finish_test();
   EXPECT_EQ(run.incomplete_count, 0);
   EXPECT_TRUE(std::ranges::any_of(run.events, &EventHistory::is_replaced));
+}
+
+TEST_P(EvidenceRace, RevokeCopyOfDamagedBlockWhoseTriggersAreReplaced) {
+  start_cluster({"trigger.rate=500Hz", "trigger.lookahead=500ms", "trigger.luminosity_block=100ms",
+                 "readout.buffer_size=400kB", "manager.source_timeout=5s"});
+  wait_for_events(300);
+  // The record stops growing, so that the ledger has the checksum of each closed file.
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(50ms);
+  cluster->get_disk(kTriggerId).save_backup();  // It stands for the copy on a storage node.
+  damage_trigger_record();
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kReadout) restart_node(node, StopMode::kLostBuffer);
+  }
+  cluster->start_node(kTriggerId);
+  wait_for_events(500);
+  restart_node(kTriggerId, StopMode::kOldDisk);
+  wait_for_events(50);
+  EXPECT_TRUE(std::ranges::any_of(finish_test().events, &EventHistory::is_replaced));
 }
 
 TEST_P(EvidenceRace, ServeNoReplacedTriggerFromFullReadoutThatIsDown) {
@@ -755,6 +1008,38 @@ TEST_P(EvidenceRace, ServeNoReplacedTriggerFromFullReadoutThatIsDown) {
   wait_for_events(1);
   cluster->get_network().unblock_link(kTriggerId, kReadout0);
   EXPECT_TRUE(std::ranges::any_of(finish_test().events, &EventHistory::is_replaced));
+}
+
+// A draining run has no resync, so a source that seemed desynchronized would be masked.
+TEST_P(EvidenceRace, MaskNoSourceForFragmentsOfReplacedTriggers) {
+  start_cluster({"cluster.readouts=2", "fragments.required=false"},
+                {.should_hold = [this](uint16_t, EventNumber) {
+                  return cluster->get_run().state == RunState::kDraining;
+                }});
+  Network& network = cluster->get_network();
+  const NodeId filter1{Role::kFilter, 1};
+  // Only readout:0 gets the last announcements, and the next trigger process cannot ask it.
+  network.should_delay = [](const Message& message) {
+    return message.sender == kTriggerId && message.receiver == kReadout1;
+  };
+  simulator.run_for(300ms);
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  for (const NodeId node : {kFilter0, filter1}) cluster->stop_node(node, StopMode::kKill);
+  for (const NodeId node : cluster->get_nodes()) network.break_connection(kTriggerId, node, 1ms);
+  network.should_delay = nullptr;
+  network.block_link(kTriggerId, kReadout0);
+  cluster->start_node(kTriggerId);
+  const RecoveryChecker& recovery = cluster->get_checker().get_recovery();
+  wait_for("it is masked", [&] { return recovery.has_automatic_mask(0); });
+  network.unblock_link(kTriggerId, kReadout0);
+  wait_for("it is up", [&] { return cluster->get_checker().get_events().get_down_sources() == 0; });
+  execute_command(*cluster, {Command::kUnmask, kReadout0});
+  simulator.run_for(300ms);
+  execute_command(*cluster, {Command::kStop});
+  for (const NodeId node : {kFilter0, filter1}) cluster->start_node(node);
+  simulator.run_for(2s);
+  cluster->get_workload().should_hold = nullptr;
+  EXPECT_GE(std::ranges::count_if(finish_test().events, &EventHistory::is_replaced), 8);
 }
 
 TEST_P(EvidenceRace, RepeatLossThatPrecedesFirstEvent) {
@@ -812,7 +1097,72 @@ TEST_P(EvidenceRace, FlagBlocksOfCounterThatMissesTriggersWithoutRecords) {
   EXPECT_EQ(count_disputed_blocks(), 2);
 }
 
+// A known issue: the readout's timeout starts only when that of the driver has ended.
+TEST_P(EvidenceRace, WaitOneSourceTimeoutAtStopIfEveryFrontEndLagsWithoutRecords) {
+  start_hardware({"cluster.readouts=2", "trigger.rate=200Hz", "manager.source_timeout=3s"},
+                 {.record_capacity = 0});
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 2;
+  // Source 0 misses one trigger, and source 1 misses two.
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return event >= missed_event && event <= missed_event + source;
+  };
+  simulator.run_for(100ms);
+  make_hardware_busy();
+  get_hardware().should_miss_trigger = nullptr;
+  execute_command(*cluster, {Command::kStop});
+  cluster->start_node(kTriggerId);
+  const Duration start_time = simulator.get_time();
+  wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const Duration stop_duration = simulator.get_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stop_duration, 4500ms), "stop_duration");
+  finish_marked_run();
+}
+
+// A known issue: only a further trigger would end the dispute, whose events use all credit.
+TEST_P(EvidenceRace, ContinueRunIfDisputedEventsUseAllCredit) {
+  start_hardware({"cluster.readouts=1"}, {.record_capacity = 0, .max_unread_fragments = 6});
+  get_hardware().should_miss_trigger = [](SourceId, EventNumber) { return true; };
+  wait_for("the count is disputed", [&] { return !get_trigger_status().reading_error.empty(); });
+  wait_for("only the disputed events are undecided", [&] {
+    return get_hardware_run().get_next_event() == cluster->get_run().decided_below + 6;
+  });
+  get_hardware().should_miss_trigger = nullptr;
+  const EventNumber next_event = get_hardware_run().get_next_event();
+  const bool has_fired = simulator.run_until(
+      [&] { return get_hardware_run().get_next_event() > next_event; }, 20s, 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_fired), "has_fired");
+  finish_marked_run();
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
+
+// A known issue: once the driver has counted an event without a stamp, it counts no later one.
+class StamplessEventRace : public EvidenceRace {
+ protected:
+  void TearDown() override { EXPECT_NONFATAL_FAILURE(Race::TearDown(), "and omits event="); }
+};
+
+TEST_P(StamplessEventRace, CountAgreedEventsAfterAnnouncedOneWithoutFragment) {
+  start_cluster({"cluster.readouts=2", "manager.source_timeout=5s"}, {.has_trigger_types = true},
+                HardwareSettings{});
+  delay_trigger_reports();
+  simulator.run_for(100ms);
+  // Only the announcements to source 1 show these events, and no source has a fragment of them.
+  get_hardware().faulty_sources = UINT64_MAX;
+  get_faults().on_fragments = [](SourceId, const auto& /*batch*/, size_t& count) { count = 0; };
+  simulator.run_for(50ms);
+  get_faults() = {};
+  simulator.run_for(100ms);
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  discard_trigger_reports();
+  simulator.run_for(100ms);
+  get_hardware().lose_power();
+  cluster->start_node(kTriggerId);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, StamplessEventRace, testing::Range<uint64_t>(0, 5));
 
 }  // namespace
 }  // namespace talvik::simulation

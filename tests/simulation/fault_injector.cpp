@@ -55,6 +55,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::pause_node, 4},
       {&FaultInjector::partition_network, 3},
       {&FaultInjector::block_link, 3},
+      {&FaultInjector::impair_pool_links, cluster.get_config().cluster.filters > 2 ? 5 : 0},
       {&FaultInjector::break_connections, 4},
       {&FaultInjector::delay_node, 2},
       {&FaultInjector::impair_disk, 3},
@@ -65,6 +66,8 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::impair_hardware_link, cluster.get_hardware() != nullptr ? 3 : 0},
       {&FaultInjector::miss_triggers, cluster.get_hardware() != nullptr ? 3 : 0},
       {&FaultInjector::fail_readout, 2},
+      {&FaultInjector::restart_readouts, 3},
+      {&FaultInjector::command_restart, 1},
       {&FaultInjector::fail_readout_path, 1},
       {&FaultInjector::slow_down_source, 1},
       {&FaultInjector::prune_blocks, 3},
@@ -204,6 +207,19 @@ void FaultInjector::block_link(Duration duration) {
   block_links({link}, duration);
 }
 
+void FaultInjector::impair_pool_links(Duration duration) {
+  const NodeId filter = cluster_.draw_node(Role::kFilter);
+  for (const NodeId peer : cluster_.get_nodes()) {
+    if (peer.role != Role::kFilter || peer == filter || simulator_.draw_chance(0.4)) continue;
+    const uint64_t kind = simulator_.get_random().draw_below(4);
+    simulator_.trace("fault: impair {} - {} kind={} for {:.3f}s", format_node_id(filter),
+                     format_node_id(peer), kind, to_seconds(duration));
+    if (kind == 0) network_.break_connection(filter, peer, duration);
+    if ((kind & 1) != 0) block_links({{filter, peer}}, duration);
+    if ((kind & 2) != 0) block_links({{peer, filter}}, duration);
+  }
+}
+
 void FaultInjector::break_connections(Duration duration) {
   const NodeId node = draw_node();
   const double share = simulator_.draw_choice({0.3, 1.0});
@@ -242,7 +258,7 @@ void FaultInjector::fail_storage_disk(Duration duration) {
 
 // A fragment that is bad twice counts as corrupt, so this spares the readouts' messages.
 void FaultInjector::corrupt_payloads(Duration duration) {
-  simulator_.trace("fault: corrupt batches in transit for {:.3f}s", to_seconds(duration));
+  simulator_.trace("fault: corrupt batches and tasks in transit for {:.3f}s", to_seconds(duration));
   network_.corruption_probability = 0.3;
   schedule_end(duration, [this] { network_.corruption_probability = 0; });
 }
@@ -296,6 +312,30 @@ void FaultInjector::miss_triggers(Duration duration) {
 void FaultInjector::fail_readout(Duration duration) {
   restart_node(cluster_.draw_node(Role::kReadout),
                simulator_.draw_choice({StopMode::kKill, StopMode::kPowerLoss}), 1s + duration);
+}
+
+void FaultInjector::restart_readouts(Duration duration) {
+  const bool is_planned = simulator_.draw_chance(0.5);
+  const bool affects_all = simulator_.draw_chance(0.3);
+  const NodeId target = cluster_.draw_node(Role::kReadout);
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (node.role != Role::kReadout || (node != target && !affects_all)) continue;
+    is_planned ? cluster_.request_restart(node, duration / 4)
+               : restart_node(node, StopMode::kKill, duration / 4);
+  }
+  // A readout waits up to 1 s for its hold.
+  if (is_planned) schedule_end(1100ms + duration / 4, [] {});
+}
+
+void FaultInjector::command_restart(Duration duration) {
+  Command command{.kind = Command::kRestart, .force = true};
+  for (const NodeId node : list_process_nodes(cluster_.get_config(), cluster_.get_nodes())) {
+    if (simulator_.draw_chance(0.3)) command.nodes.push_back(node);
+  }
+  cluster_.submit_command(command);
+  schedule_end(1s + duration, [this] { cluster_.submit_command({Command::kCancelRestart}); });
+  // A readout waits up to 1 s for its hold.
+  schedule_end(2200ms + duration, [] {});
 }
 
 // This outlasts `manager.source_timeout` too, but other nodes still reach the readout.
@@ -381,6 +421,9 @@ NodeId FaultInjector::draw_disk_node() {
 }
 
 void FaultInjector::restart_node(NodeId node, StopMode mode, Duration duration) {
+  using enum StopMode;
+  if (node.role == Role::kReadout && mode == kKill && simulator_.draw_chance(0.4))
+    mode = simulator_.draw_choice({kLostBuffer, kStaleBuffer, kDamagedBuffer});
   cluster_.stop_node(node, mode);
   schedule_end(duration, [=, this] { cluster_.start_node(node); });
 }

@@ -31,6 +31,7 @@ class FaultInjector {
   void delay_node(Duration duration);
   void impair_disk(Duration duration);
   void fail_storage_disk(Duration duration);
+  void impair_pool_links(Duration duration);
   void corrupt_payloads(Duration duration);
   void corrupt_disk(Duration duration);
   void impair_log(Duration duration);
@@ -38,6 +39,8 @@ class FaultInjector {
   /// Acts as `talvik transfer --prune`, which needs the events only until it commits their pruning.
   void miss_triggers(Duration duration);
   void fail_readout(Duration duration);
+  void restart_readouts(Duration duration);
+  void command_restart(Duration duration);
   void fail_readout_path(Duration duration);
   void slow_down_source(Duration duration);
   void prune_blocks(Duration duration);

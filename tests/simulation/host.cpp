@@ -4,6 +4,7 @@
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
 #include "roles/readout/readout.h"
+#include "roles/storage/histograms/histogram_collector.h"
 #include "roles/storage/storage_node.h"
 #include "roles/trigger/trigger.h"
 
@@ -14,21 +15,32 @@ void Host::start_node(const Environment& environment) {
   const Config& config = environment.config;
   const uint64_t incarnation = environment.simulator.get_random().draw_bits();
   switch (id.role) {
-    case Role::kTrigger:
+    case Role::kTrigger: {
       disk_queue = environment.create_disk_queue();
       trigger_device = environment.hardware != nullptr
                            ? environment.hardware->create_device(process)
                            : create_generator(config);
-      return process.start(std::make_unique<Trigger>(create_trigger_settings(config), incarnation,
-                                                     *transport, *disk_queue, *trigger_device));
-    case Role::kReadout:
+      TriggerSettings settings = create_trigger_settings(config);
+      settings.boot_id = process.get_boot_id();
+      return process.start(std::make_unique<Trigger>(settings, incarnation, *transport, *disk_queue,
+                                                     *trigger_device));
+    }
+    case Role::kReadout: {
+      auto* previous = previous_source != nullptr
+                           ? &dynamic_cast<Readout&>(previous_source->process.get_node())
+                           : nullptr;
       source = environment.create_source();
       if (environment.hardware != nullptr) {
         source = environment.hardware->create_front_end(process, std::move(source));
       }
-      buffer = ZeroedMemory(config.nodes.at(id).buffer_size);
-      return process.start(std::make_unique<Readout>(ReadoutSettings(config, id.index), *transport,
-                                                     *source, buffer.get_bytes()));
+      const ReadoutSettings settings(config, id.index);
+      if (buffer.get_bytes().empty()) {
+        buffer = ZeroedMemory(settings.layout.get_size());
+        pages.forget_pages();
+      }
+      return process.start(std::make_unique<Readout>(settings, *transport, *source,
+                                                     buffer.get_bytes(), pages, previous));
+    }
     case Role::kManager: {
       log = environment.log.create_client(process);
       auto manager = std::make_unique<Manager>(config, id.index, incarnation, *transport, *log);
@@ -37,10 +49,13 @@ void Host::start_node(const Environment& environment) {
     }
     case Role::kFilter:
       selection = environment.create_selection();
-      return process.start(std::make_unique<Filter>(config, incarnation, *transport, *selection));
+      return process.start(std::make_unique<Filter>(config, process.get_id().index, incarnation,
+                                                    *transport, *selection));
     default:
-      return process.start(create_storage_node(config, id.index, incarnation, *transport,
-                                               environment.create_disk_queue));
+      return process.start(std::make_unique<HistogramCollector>(
+          create_storage_node(config, id.index, incarnation, *transport,
+                              environment.create_disk_queue),
+          *transport, environment.create_disk_queue));
   }
 }
 

@@ -5,6 +5,7 @@
 #include "plugin/interface/trigger_device.h"
 #include "simulation/disk.h"
 #include "simulation/log_model.h"
+#include "simulation/page_model.h"
 #include "simulation/trigger_hardware.h"
 #include "simulation/zeroed_memory.h"
 #include "wire/control.h"
@@ -40,10 +41,12 @@ struct Host {
   Process process;
   Disk disk;
   Transport* transport = nullptr;
+  Host* previous_source = nullptr;  ///< Of a readout, in the same process. It starts first.
   // The resources of the running node.
   std::unique_ptr<DiskQueue> disk_queue;
   std::unique_ptr<FragmentSource> source;
   std::unique_ptr<TriggerDevice> trigger_device;
+  PageModel pages;
   ZeroedMemory buffer;
   std::unique_ptr<OutcomeLog> log;
   ControlTarget* control = nullptr;

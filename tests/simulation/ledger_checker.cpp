@@ -11,7 +11,7 @@ LedgerChecker::LedgerChecker(Simulator& simulator, const Config& config, const W
     : simulator_(simulator),
       config_(config),
       events_(simulator, config, workload),
-      storage_(simulator, events_),
+      storage_(simulator, events_, workload),
       recovery_(simulator, config, events_) {
   events_.on_trigger = [this](const talvik_trigger& trigger) {
     const RunHistory& run = events_.get_history(trigger.run);
@@ -23,7 +23,7 @@ LedgerChecker::LedgerChecker(Simulator& simulator, const Config& config, const W
 void LedgerChecker::check_message(const Message& message) {
   const uint16_t sender = message.sender.index;
   if (const auto response = message.decode_as<FragmentResponse>()) {
-    events_.check_response(sender, *response, message.payload);
+    events_.check_response(sender + response->source_offset, *response, message.payload);
   } else if (const auto status = message.decode_as<ManagerStatus>()) {
     check_status(sender, *status);
   } else if (const auto assignment = message.decode_as<Assignment>()) {

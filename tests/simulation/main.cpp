@@ -15,17 +15,16 @@
 namespace talvik::simulation {
 namespace {
 
-constexpr rlim_t kCpuLimitSeconds = 120;
-
 struct Options {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t job_count = 1;
   uint64_t max_failure_count = UINT64_MAX;
+  rlim_t cpu_limit_seconds = 120;
   bool is_tracing = false;
 };
 
-constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 9> kStatistics = {{
+constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 10> kStatistics = {{
     {"steps", &SeedStatistics::step_count},
     {"simulated_ms", &SeedStatistics::simulated_ms},
     {"faults", &SeedStatistics::fault_count},
@@ -35,13 +34,14 @@ constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 9>
     {"epochs", &SeedStatistics::epoch_count},
     {"relocations", &SeedStatistics::relocation_count},
     {"recoveries", &SeedStatistics::recovery_count},
+    {"guests", &SeedStatistics::guest_count},
 }};
 
 /// Returns the exit status of the seed's process. `totals` is shared with the other processes.
-int report_seed(uint64_t seed, bool is_tracing, SeedStatistics& totals) {
-  const rlimit limit{kCpuLimitSeconds, kCpuLimitSeconds};
+int report_seed(uint64_t seed, const Options& options, SeedStatistics& totals) {
+  const rlimit limit{options.cpu_limit_seconds, options.cpu_limit_seconds};
   check_system_call(setrlimit(RLIMIT_CPU, &limit) == 0, "setrlimit");
-  const SeedResult result = run_seed(seed, is_tracing);
+  const SeedResult result = run_seed(seed, options.is_tracing);
   for (const auto& [name, member] : kStatistics) {
     std::atomic_ref(totals.*member) += result.statistics.*member;
   }
@@ -85,7 +85,7 @@ int run_seeds(const Options& options) {
     }
     const uint64_t seed = options.first_seed + index++;
     check_system_call(process >= 0, "fork");
-    if (process == 0) _exit(report_seed(seed, options.is_tracing, totals));
+    if (process == 0) _exit(report_seed(seed, options, totals));
     seeds[process] = seed;
   }
   fmt::print("seeds={} failed={}", index, failure_count);
@@ -104,6 +104,7 @@ int main(int argc, char** argv) {
   app.add_option("--count", options.seed_count, "The number of consecutive seeds");
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", options.max_failure_count, "Start no seed after this many fail");
+  app.add_option("--cpu-limit", options.cpu_limit_seconds, "Kill a seed after this many seconds");
   app.add_flag("--trace", options.is_tracing, "Print every fault, message, disk call and commit");
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

@@ -21,7 +21,7 @@ class MaskScheduleRace : public HardwareFixture {
     execute_command(*cluster, command);
   }
   void kill_and_wait_for_hold() {
-    cluster->stop_node(kReadout1, StopMode::kKill);
+    cluster->stop_node(kReadout1, StopMode::kLostBuffer);
     wait_for("the trigger is held", [&] { return get_status().readouts.at(1).holds_trigger; });
   }
   void wait_for_triggers(uint64_t count) {
@@ -63,7 +63,7 @@ TEST_P(MaskScheduleRace, KeepScheduledMaskThroughAutomaticMask) {
   const bool has_end = GetParam() % 2 == 1;
   execute(Command::kMask, kDistantEvent);
   if (has_end) execute(Command::kUnmask, 2 * kDistantEvent);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for("the source is masked", [&] { return is_masked(get_next_event()); });
   wait_for_triggers(200);
   restart_node(cluster->get_leader(), StopMode::kKill);
@@ -80,7 +80,7 @@ TEST_P(MaskScheduleRace, KeepMaskAutomaticThroughChangesOfSchedule) {
   const bool has_end = GetParam() % 2 == 1;
   // The second command then schedules, postpones or advances the mask.
   if (GetParam() % 3 > 0) execute(Command::kMask, kDistantEvent - 3 + 2 * (GetParam() % 3));
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for("the source is masked", [&] { return is_masked(get_next_event()); });
   execute(Command::kMask, kDistantEvent);
   if (has_end) execute(Command::kUnmask, 2 * kDistantEvent);
@@ -99,7 +99,7 @@ TEST_P(MaskScheduleRace, EndNoMaskOnceThatOfOperatorHasBegun) {
   start_hardware({kOptionalSources, "trigger.rate=500Hz"});
   const EventNumber first_event = get_next_event() + 500;
   execute(Command::kMask, first_event);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for("the mask begins", [&] { return get_next_event() > first_event; });
   cluster->start_node(kReadout1);
   simulator.run_for(4s);
@@ -112,7 +112,7 @@ TEST_P(MaskScheduleRace, CountMaskWithDistantEndTowardMaxMasked) {
   start_hardware({kOptionalSources, "trigger.rate=500Hz"});
   execute(Command::kMask);
   execute(Command::kUnmask, kDistantEvent);
-  cluster->stop_node(kReadout0, StopMode::kKill);
+  cluster->stop_node(kReadout0, StopMode::kLostBuffer);
   wait_for("the trigger is held", [&] { return get_status().readouts.at(0).holds_trigger; });
   cluster->start_node(kReadout0);
   wait_for_triggers(200);
@@ -124,7 +124,7 @@ TEST_P(MaskScheduleRace, EndAutomaticMaskOnceOperatorHasMaskedAllOtherSources) {
   Command command{Command::kMask, kReadout0};
   command.from_event = get_next_event() + 1000;
   execute_command(*cluster, command);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for("the mask begins", [&] { return get_next_event() >= command.from_event; });
   simulator.run_for(500ms);
   EXPECT_TRUE(get_status().readouts.at(1).holds_trigger);
@@ -198,7 +198,7 @@ TEST_P(MaskScheduleRace, KeepSeveralMasksThroughAutomaticMasksAndFailovers) {
   std::vector<bool> decided_masks;
   while (cluster->get_run().decided_below < masks.back().end && simulator.get_failure().empty()) {
     const bool kills_readout = random() % 2 == 0;
-    if (kills_readout) cluster->stop_node(kReadout1, StopMode::kKill);
+    if (kills_readout) cluster->stop_node(kReadout1, StopMode::kLostBuffer);
     simulator.run_for(random() % 1500 * 1ms);
     if (random() % 2 == 0) restart_node(cluster->get_leader(), StopMode::kKill);
     if (random() % 3 == 0) restart_node(kTriggerId, StopMode::kKill);

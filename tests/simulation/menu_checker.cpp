@@ -4,7 +4,7 @@ namespace talvik::simulation {
 
 void MenuChecker::check_record(const LedgerRecord& record) {
   if (const auto* menu = std::get_if<MenuRecord>(&record); menu != nullptr && menu->run != 0) {
-    run_ = {.number = menu->run};
+    run_ = {.number = menu->run, .has_reduced_streams = !menu->menu.streams.empty()};
     for (const MenuPath& path : menu->menu.paths) run_.prescales[0].push_back(path.prescale);
   } else if (const auto* change = std::get_if<PrescaleChange>(&record)) {
     run_.unstarted_changes.push_back(*change);

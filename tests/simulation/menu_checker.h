@@ -16,10 +16,12 @@ class MenuChecker {
   void check_record(const LedgerRecord& record);
   /// Returns the paths that must keep `event`, whose outcome is being committed.
   PathList add_outcome(EventNumber event, const PathList& fired);
+  bool has_reduced_streams() const { return run_.has_reduced_streams; }
 
  private:
   struct Run {
     RunNumber number = 0;
+    bool has_reduced_streams = false;
     std::map<EventNumber, std::vector<double>> prescales;  // By the event from which they apply.
     std::deque<PrescaleChange> unstarted_changes;
     std::multimap<uint32_t, EventNumber> starts;  // By luminosity block.

@@ -40,6 +40,8 @@ class MenuRace : public Race {
     cluster->on_send = [this](const Message& message) {
       if (const auto assignment = message.decode_as<Assignment>())
         assigned_end = std::max(assigned_end, assignment->events.get_end());
+      if (const auto status = message.decode_as<TriggerStatus>(); status && status->run_time)
+        clock_origin = simulator.get_time() - *status->run_time;
     };
     simulator.run_for(350ms);
     cluster->on_send = nullptr;
@@ -51,8 +53,9 @@ class MenuRace : public Race {
     cluster->get_log().choose_fault = [](uint16_t, const LogWrite* write) {
       return has_record<Record>(write) ? LogFault::kNone : LogFault::kLoseRequest;
     };
-    wait_for("the record is committed", [&] { return !get_records<Record>().empty(); });
-    commit_time = simulator.get_time() - cluster->get_run().start_time;
+    ASSERT_TRUE(simulator.run_until([&] { return !get_records<Record>().empty(); },
+                                    kProgressTimeout, 100us));
+    commit_time = simulator.get_time() - clock_origin;
   }
 
   void expect_block_after_commit() {
@@ -70,6 +73,7 @@ class MenuRace : public Race {
   }
 
   EventNumber assigned_end = 0;
+  Duration clock_origin{};  // The simulated time at which the run clock was 0.
   Duration commit_time{};
   size_t checkpoint_bytes = 0;
 };

@@ -1,6 +1,7 @@
 #include "simulation/network.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/assert.h"
@@ -74,6 +75,25 @@ class Network::Port final : public Transport {
 
   uint64_t get_malformed_frame_count() const override { return 0; }
 
+  const Build* find_build(NodeId node) const override {
+    static const Build kBuild{"simulated"};
+    return node == process_.get_id() || network_.get_link(process_.get_id(), node).socket ? &kBuild
+                                                                                          : nullptr;
+  }
+
+  std::optional<ListenAddress> get_listen_address() const override {
+    return ListenAddress{0, static_cast<uint16_t>(process_.get_generation())};
+  }
+
+  void set_dialed_filters(std::span<const FilterAddress> filters) override {
+    for (const FilterAddress& filter : filters) {
+      if (dialed_filters.insert(filter.filter).second)
+        network_.schedule_dial(process_, {Role::kFilter, filter.filter}, 5ms);
+    }
+  }
+
+  std::set<uint16_t> dialed_filters;
+
  private:
   // Returns nothing if the message goes nowhere.
   std::optional<Message> create_message(NodeId peer, MessageType type, ByteView body,
@@ -115,8 +135,10 @@ Transport& Network::add_process(Process& process) {
 }
 
 void Network::handle_start(NodeId node) {
+  ports_[get_index(node)]->dialed_filters.clear();
   for (const NodeId peer : nodes_) {
-    if (should_dial(node, peer)) schedule_dial(ports_[get_index(node)]->get_process(), peer, 5ms);
+    if (should_dial(node, peer) && !ports_[get_index(peer)]->get_process().is_guest())
+      schedule_dial(ports_[get_index(node)]->get_process(), peer, 5ms);
   }
 }
 
@@ -180,7 +202,7 @@ void Network::schedule_dial(Process& dialer, NodeId listener, Duration max_delay
 }
 
 void Network::establish_connection(const SocketPointer& socket, Time now) {
-  Node& node = socket->process.get_node();
+  Node& node = socket->process.get_receiver();
   SocketPointer& current = get_link(socket->process.get_id(), socket->peer).socket;
   if (const SocketPointer replaced = std::exchange(current, nullptr)) {
     close_socket(replaced);
@@ -196,8 +218,9 @@ void Network::send_packet(Socket& socket, Packet packet) {
   packet.arrival_time = simulator_.get_time() + simulator_.draw_duration(10us, max_delay_) +
                         get_link(socket.process.get_id(), socket.peer).extra_delay;
   Bytes& payload = packet.message.payload;
-  if (corruption_probability > 0 && socket.peer.role == Role::kStorage && !payload.empty() &&
-      simulator_.draw_chance(corruption_probability)) {
+  if (corruption_probability > 0 &&
+      (socket.peer.role == Role::kStorage || packet.message.type == MessageType::kSelectionTask) &&
+      !payload.empty() && simulator_.draw_chance(corruption_probability)) {
     payload[simulator_.get_random().draw_below(payload.size())] ^= 0xff;
   }
   remote->inbox.push_back(std::move(packet));
@@ -233,7 +256,7 @@ void Network::receive_datagram(const SocketPointer& socket, const Message& messa
     return;
   }
   const Frame frame{message.sender, message.type, message.body, message.payload.size(), part};
-  Node& node = socket->process.get_node();
+  Node& node = socket->process.get_receiver();
   const PayloadTarget target = frame.payload_size > 0 ? node.get_payload_target(frame, now)
                                                       : PayloadTarget{PayloadTarget::kDiscard};
   if (target.action == PayloadTarget::kReceive) std::ranges::copy(message.payload, target.buffer);
@@ -285,7 +308,7 @@ void Network::receive_packet(const SocketPointer& socket, Time now) {
 bool Network::receive_message(const SocketPointer& socket, Time now) {
   const Message& message = socket->inbox.front().message;
   const Frame frame{message.sender, message.type, message.body, message.payload.size()};
-  Node& node = socket->process.get_node();
+  Node& node = socket->process.get_receiver();
   bool is_valid = true;
   if (frame.payload_size > 0) {
     const bool is_first_part = !socket->target;
@@ -324,7 +347,12 @@ void Network::close_socket(const SocketPointer& socket) {
     if (current != socket) return;
     current.reset();
     process.get_node().handle_disconnect(socket->peer, now);
-    if (should_dial(process.get_id(), socket->peer)) schedule_dial(process, socket->peer, 20ms);
+    const NodeId peer = socket->peer;
+    if (should_dial(process.get_id(), peer) ||
+        (peer.role == Role::kFilter &&
+         ports_[get_index(process.get_id())]->dialed_filters.contains(peer.index))) {
+      schedule_dial(process, peer, 20ms);
+    }
   });
 }
 

@@ -74,15 +74,18 @@ TEST_P(OverloadRace, RepeatUncommittedReportsToNewManager) {
   size_t reassignment_count = 0;
   cluster->on_send = [&](const Message& message) {
     const auto report = message.decode_as<ProgressReport>();
-    if (report && !report->rejected.empty() && !event) {
-      event = report->events.first + report->rejected[0].index;
+    for (size_t index = 0; report && index < report->attempts.size() && !event; ++index) {
+      const AttemptProgress& progress = report->attempts[index];
+      if (!progress.rejected.empty()) event = progress.events.first + progress.rejected[0].index;
     }
     const auto assignment = message.decode_as<Assignment>();
     if (assignment && event >= assignment->events.first && event < assignment->events.get_end()) {
       ++reassignment_count;
     }
   };
-  ASSERT_TRUE(wait_for("a filter reports a verdict", [&] { return event.has_value(); }));
+  // wait_for polls less often than the manager commits.
+  ASSERT_TRUE(simulator.run_until([&] { return event.has_value(); }, 1s, 10us));
+  ASSERT_FALSE(is_decided(*event));
   restart_node(leader, StopMode::kKill);
   wait_for("the event is decided", [&] { return is_decided(event.value()); });
   EXPECT_EQ(reassignment_count, 0) << "lost report: the event was selected again";

@@ -62,6 +62,7 @@ class PathFailureRace : public Race {
     simulator.run_for(200ms);
     const EventNumber delivered_end = get_seen_end();
     simulator.run_for(20ms);
+    cluster->get_hardware()->faulty_sources = 1U << 1;  // The stall may catch an unread fragment.
     cluster->get_hardware()->is_front_end_stalled = [](SourceId source) { return source == 1; };
     wait_for("the source is down", [&] { return count_down_records() > 0; });
     if (has_failed_path) cut_paths(list_nodes({Role::kManager}), {kReadout1});

@@ -18,7 +18,7 @@ Process::Process(Simulator& simulator, NodeId id) : simulator_(simulator), id_(i
 
 Time Process::get_local_time() const {
   const Duration time = get_work_end_time();
-  return Time(clock_offset_ + time + time * drift_ppm_ / 1'000'000);
+  return Time(host_->clock_offset_ + time + time * host_->drift_ppm_ / 1'000'000);
 }
 
 void Process::set_loop_model(const LoopModel& model) {
@@ -41,6 +41,7 @@ void Process::start(std::unique_ptr<Node> node) {
 }
 
 void Process::stop() {
+  gate_.reset();
   node_.reset();
   ++generation_;
   is_paused_ = false;
@@ -54,7 +55,17 @@ void Process::reset_clock() {
       static_cast<int64_t>(simulator_.get_random().draw_below(2 * kMaxDriftPpm + 1)) - kMaxDriftPpm;
 }
 
+void Process::pause() {
+  host_->is_paused_ = is_running();
+  for (Process* guest : host_->guests_) guest->is_paused_ = is_running();
+}
+
 void Process::resume() {
+  host_->resume_node();
+  for (Process* guest : host_->guests_) guest->resume_node();
+}
+
+void Process::resume_node() {
   if (!std::exchange(is_paused_, false)) return;
   if (model_) return schedule_batch();
   post(simulator_.draw_duration(0ns, 100us), [](Time) {});
@@ -108,6 +119,9 @@ void Process::finish_task() {
 }
 
 void Process::advance_node() {
+  for (Process* guest : guests_) {
+    if (guest->is_running()) guest->advance_node();
+  }
   const Time now = get_local_time();
   const Time deadline = node_->advance(now);
   if (model_) {

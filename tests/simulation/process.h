@@ -24,11 +24,17 @@ class Process {
 
   NodeId get_id() const { return id_; }
   Node& get_node() const { return *node_; }
+  /// The node, or the gate that wraps it.
+  Node& get_receiver() const { return gate_ ? *gate_ : *node_; }
+  /// It lasts until `stop`.
+  void set_gate(std::unique_ptr<Node> gate) { gate_ = std::move(gate); }
   bool is_running() const { return node_ != nullptr; }
   bool is_responsive() const { return is_running() && !is_paused_; }
   /// Changes at each start and stop.
   uint64_t get_generation() const { return generation_; }
   Time get_local_time() const;
+  /// Changes with each `reset_clock`.
+  uint64_t get_boot_id() const { return mix_bits(clock_offset_.count()); }
 
   /// Without a model, tasks take no time, the clock drifts, and some orders are random.
   void set_loop_model(const LoopModel& model);
@@ -43,12 +49,20 @@ class Process {
   Duration get_cpu_time() const { return times_.cpu_time; }
   const LoopTimes& get_loop_times() const { return times_; }
 
+  /// Makes `guest` a further node on this loop: it has this clock, pauses with this node, and
+  /// advances before it. The caller starts and stops both together.
+  void add_guest(Process& guest) {
+    guests_.push_back(&guest);
+    guest.host_ = this;
+  }
+  bool is_guest() const { return host_ != this; }
+
   void start(std::unique_ptr<Node> node);
   /// Destroys the node and drops its tasks.
   void stop();
   /// Draws a new offset and drift, as a reboot does.
   void reset_clock();
-  void pause() { is_paused_ = is_running(); }
+  void pause();
   /// Runs the tasks that became due during the pause; without a LoopModel, in random order.
   void resume();
 
@@ -81,6 +95,7 @@ class Process {
     Duration submit_time;
   };
 
+  void resume_node();
   void begin_batch();
   void schedule_batch();
   void run_batch();
@@ -91,6 +106,9 @@ class Process {
   Simulator& simulator_;
   NodeId id_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<Node> gate_;
+  Process* host_ = this;
+  std::vector<Process*> guests_;
   uint64_t generation_ = 0;
   bool is_paused_ = false;
   std::deque<QueuedTask> backlog_;

@@ -118,6 +118,7 @@ void check_final_state(Cluster& cluster) {
   const RunHistory& run = cluster.get_run();
   simulator.require(status.counts.accepted == run.accepted_count &&
                         status.counts.rejected == run.rejected_count &&
+                        status.counts.reduced == run.reduced_count &&
                         status.counts.incomplete == run.incomplete_count &&
                         status.triggered == run.decided_below - run.first_event,
                     "unbalanced: the status of run={} differs from the ledger", status.run);
@@ -167,6 +168,9 @@ void start_run(Cluster& cluster) {
     return cluster.get_status(cluster.get_leader()).ready &&
            cluster.get_checker().get_events().get_down_sources() == 0;
   });
+  if (cluster.get_workload().has_reduced_streams &&
+      cluster.get_checker().get_events().get_run() == 0)
+    execute_command(cluster, {.kind = Command::kConfigure, .menu = create_reduced_menu()});
   execute_command(cluster, {Command::kStart});
 }
 

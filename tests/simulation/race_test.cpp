@@ -48,8 +48,7 @@ TEST_P(Race, RefuseAcknowledgementOfEarlierIncarnation) {
            status.storage_nodes[0].status.published_sequence > 0;
   });
   finish_test();
-  EXPECT_EQ(std::ranges::count(get_records<BlockOutcome>(), delayed->outcome.batch_id,
-                               &BlockOutcome::batch_id),
+  EXPECT_EQ(std::ranges::count(get_outcomes(), delayed->outcome.batch_id, &BlockOutcome::batch_id),
             0);
 }
 
@@ -128,7 +127,7 @@ TEST_P(Race, AcceptTriggerSentInEarlierEpoch) {
 TEST_P(Race, ResolveEventsThatAReadoutNeverGot) {
   start_cluster({}, {.fault_fraction = 0.2});
   wait_for_events(100);
-  restart_node(kReadout1, StopMode::kKill);
+  restart_node(kReadout1, StopMode::kLostBuffer);
   wait_for_events(50);
   EXPECT_GT(finish_test().incomplete_count, 0);
   EXPECT_EQ(
@@ -234,6 +233,35 @@ TEST_P(Race, IgnoreReplacedStampsInClosedBlockOfReturnedDisk) {
   restart_node(kTriggerId, StopMode::kOldDisk);
   wait_for_events(50);
   finish_test();
+}
+
+TEST_P(Race, SubstituteNoStampBelowDecidedEvent) {
+  start_cluster({"trigger.luminosity_block=20ms"});
+  // The next builder's events stay undecided, and the other filter decides those of later blocks.
+  std::optional<NodeId> filter;
+  cluster->get_network().should_delay = [&](const Message& message) {
+    if (!filter && message.type == Assignment::kType) filter = message.receiver;
+    return message.sender == filter;
+  };
+  wait_for("an event of a later luminosity block is decided", [&] {
+    const std::vector<EventHistory>& events = cluster->get_run().events;
+    const auto oldest = std::ranges::find(events, false, &EventHistory::is_decided);
+    return std::any_of(oldest, events.end(), [&](const EventHistory& event) {
+      return event.is_decided && Duration(*event.trigger_time_ns - *oldest->trigger_time_ns) > 40ms;
+    });
+  });
+  cluster->get_disk(kTriggerId).save_backup();
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kReadout || node == filter) restart_node(node, StopMode::kLostBuffer);
+  }
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  cluster->get_network().should_delay = nullptr;
+  cluster->start_node(kTriggerId);
+  wait_for_events(200);
+  restart_node(kTriggerId, StopMode::kOldDisk);
+  wait_for_events(50);
+  EXPECT_GT(std::ranges::count(finish_test().events, true, &EventHistory::lacks_stamp), 0);
 }
 
 TEST_P(Race, IgnoreReplacedStampsInOpenBlockOfReturnedDisk) {
@@ -385,7 +413,7 @@ TEST_P(Race, StoreEventsOfHungSelectionAcrossFailover) {
   restart_node(cluster->get_leader(), StopMode::kKill);
   wait_for_events(100);
   EXPECT_EQ(finish_test().incomplete_count, 0);
-  EXPECT_TRUE(std::ranges::any_of(get_records<BlockOutcome>(), [](const BlockOutcome& outcome) {
+  EXPECT_TRUE(std::ranges::any_of(get_outcomes(), [](const BlockOutcome& outcome) {
     return std::ranges::count(outcome.kept, kEventSelectionError, &KeptEvent::flags) > 0;
   }));
 }
@@ -399,7 +427,7 @@ TEST_P(Race, ThrottleStorageWhileReadoutIsDown) {
   // The events that fire before the trigger stops take several seconds to store.
   cluster->get_process(kReadout0).pause();
   simulator.run_for(600ms);
-  cluster->stop_node(kReadout0, StopMode::kKill);
+  cluster->stop_node(kReadout0, StopMode::kLostBuffer);
   wait_for("the source is down", [&] { return cluster->get_run().incomplete_count > 0; });
   std::map<BatchKey, size_t> sizes;
   size_t synced_size = 0;

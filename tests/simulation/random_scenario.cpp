@@ -9,6 +9,7 @@ namespace talvik::simulation {
 namespace {
 
 constexpr double kHardwareFraction = 0.4;  // Of the seeds; the others use the generator.
+constexpr double kPooledFraction = 0.3;    // Of the seeds; the others are pooled only at times.
 
 Workload draw_workload(Simulator& simulator) {
   return {.seed = simulator.get_random().draw_bits(),
@@ -51,6 +52,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   const size_t fragment_size = get_fragment_size(settings.workload.max_payload_size);
   settings.workload.has_trigger_types = settings.workload.seed % 3 == 0;
   simulator.trace("setting: has_trigger_types={}", settings.workload.has_trigger_types);
+  settings.workload.has_histograms = settings.workload.seed / 7 % 7 < 2;
+  simulator.trace("setting: has_histograms={}", settings.workload.has_histograms);
   const size_t largest_size = get_fragment_size(settings.workload.get_largest_payload_size());
   const size_t calibration_size =
       settings.workload.has_trigger_types ? (4 + 2 * kMaxCalibrationsInFlight) * largest_size : 0;
@@ -58,6 +61,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
     return fmt::format("{}B", base + unit * simulator.draw_choice(counts));
   };
   set_value("cluster.readouts", source_count);
+  set_value("cluster.sources_per_process", std::array{1, 1, 1, 2, 4}[settings.workload.seed % 5]);
   draw_value("cluster.filters", {"1", "2", "2", "3"});
   draw_value("cluster.managers", {"1", "2", "2", "3"});
   draw_value("cluster.storage_nodes", {"2", "3", "3", "4"});
@@ -68,6 +72,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("trigger.tick", {"10ms", "20ms", "25ms"});
   draw_value("trigger.busy_delay", {"0ms", "0ms", "30ms"});
   set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}, calibration_size));
+  set_value("readout.outage_time",
+            std::array{"0s", "0s", "0s", "300ms", "2s", "2s", "5s"}[settings.workload.seed % 7]);
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
   draw_value("fragments.required", {"true", "false"});
@@ -76,7 +82,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
     draw_value("fragments.group",
                {"[{sources='1-2', required=true}]", "[{sources='1-2', required=false}]"});
   }
-  draw_value("manager.commit_interval", {"0ms", "10ms", "10ms", "50ms"});
+  draw_value("manager.commit_interval", {"0ms", "3ms", "10ms", "50ms"});
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
   set_value("filter.memory",
@@ -94,6 +100,16 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("trigger.lookahead", {"0ms", "100ms", "100ms", "500ms"});
   settings.workload.has_flow_control = settings.workload.seed % 2 == 0;
   if (simulator.draw_chance(kHardwareFraction)) settings.hardware = draw_hardware(simulator);
+  if (simulator.draw_chance(kPooledFraction)) {
+    // Most events of a builder need another filter's slot.
+    settings.workload.event_selection_time = simulator.draw_choice<Duration>({12ms, 25ms});
+    settings.max_network_delay = std::min<Duration>(settings.max_network_delay, 1ms);
+    draw_value("cluster.filters", {"3", "4", "6"});
+    draw_value("selection.slots", {"1", "1", "2"});
+    draw_value("trigger.rate", {"60Hz", "150Hz", "300Hz"});
+    set_value("filter.memory",
+              draw_size(source_count * largest_size, {3, 10, 100}, 4096 + 256 * source_count));
+  }
   return settings;
 }
 
@@ -116,6 +132,15 @@ void check_log_rollback(Cluster& cluster, const LogModel::Contents& old_contents
   });
 }
 
+// A cancellation may overtake its restart during a failover. The restart would outlast the faults.
+void cancel_remaining_restart(Cluster& cluster) {
+  wait_until(cluster, "the pending commands are answered",
+             [&] { return !cluster.has_pending_commands(); });
+  const RestartProgress restart = cluster.get_status(cluster.get_leader()).restart;
+  if (!restart.remaining_nodes.empty() && restart.error.empty())
+    execute_command(cluster, {Command::kCancelRestart});
+}
+
 SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
   const EventChecker& events = cluster.get_checker().get_events();
   SeedStatistics statistics{
@@ -134,11 +159,17 @@ SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
   return statistics;
 }
 
-SeedStatistics run_scenario(Simulator& simulator) {
-  Cluster cluster(simulator, draw_settings(simulator));
+SeedStatistics run_scenario(Simulator& simulator, bool has_reduced_streams) {
+  ClusterSettings settings = draw_settings(simulator);
+  settings.workload.has_reduced_streams = has_reduced_streams;
+  Cluster cluster(simulator, settings);
   cluster.get_network().pull_fault_probability =
       std::array{0.0, 0.01, 0.1}[simulator.get_random().draw_below(3)];
   if (simulator.draw_chance(0.5)) cluster.get_network().datagram_part_size = kMinPayloadPartSize;
+  uint64_t guest_count = 0;
+  cluster.on_send = [&](const Message& message) {
+    guest_count += message.type == MessageType::kSelectionTask ? 1 : 0;
+  };
   FaultInjector injector(cluster);
   if (simulator.draw_chance(0.9)) {
     start_run(cluster);
@@ -149,9 +180,12 @@ SeedStatistics run_scenario(Simulator& simulator) {
   // A few seeds last long enough to fill several ledger files.
   injector.inject_faults(simulator.draw_chance(0.01) ? 20s
                                                      : simulator.draw_duration(500ms, 2500ms));
-  if (simulator.draw_chance(0.5)) check_unattended_recovery(cluster);
+  const bool is_unattended = simulator.draw_chance(0.5);
+  cancel_remaining_restart(cluster);
+  if (is_unattended) check_unattended_recovery(cluster);
   check_progress(cluster, simulator.draw_chance(0.7));
-  const SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
+  SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
+  statistics.guest_count = guest_count;
   if (simulator.draw_chance(0.1) && !simulator.has_failed()) {
     check_log_rollback(cluster, old_contents);
   }
@@ -165,7 +199,7 @@ SeedResult run_seed(uint64_t seed, bool is_tracing) {
   Simulator simulator(mix_bits(seed), is_tracing);
   SeedStatistics statistics;
   try {
-    statistics = run_scenario(simulator);
+    statistics = run_scenario(simulator, seed >= kFirstReducedSeed);
   } catch (const AssertionFailure& failure) {
     simulator.trace("{}", failure.what());  // The simulator has recorded it.
   }

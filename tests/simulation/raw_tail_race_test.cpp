@@ -1,5 +1,7 @@
 // Fragments that enter no event are saved raw. The checkers require that of each one beyond the
 // run's count, and compare the raw batches with the disks.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/hardware_fixture.h"
 #include "talvik/counter.h"
 
@@ -8,13 +10,15 @@ namespace {
 
 class RawTailRace : public HardwareFixture {
  protected:
-  /// Source 1 misses a trigger while the trigger node is down, and then the hardware loses power.
-  void lose_power_after_missed_trigger() {
-    start_hardware({"cluster.readouts=2", "cluster.storage_nodes=3", "manager.source_timeout=3s"});
+  /// Every source but 0 misses a trigger while the trigger node is down, and then the hardware
+  /// loses power.
+  void lose_power_after_missed_trigger(uint16_t source_count = 2) {
+    start_hardware({fmt::format("cluster.readouts={}", source_count), "cluster.storage_nodes=3",
+                    "manager.source_timeout=3s"});
     cluster->stop_node(kTriggerId, StopMode::kKill);
     missed_event = get_hardware_run().get_next_event() + 50;
     get_hardware().should_miss_trigger = [this](SourceId source, EventNumber event) {
-      return source == 1 && event == missed_event;
+      return source > 0 && event == missed_event;
     };
     simulator.run_for(500ms);
     get_hardware().lose_power();
@@ -40,6 +44,31 @@ class RawTailRace : public HardwareFixture {
     EXPECT_EQ(run.decided_below, missed_event);
     EXPECT_EQ(run.raw_fragments.size(),
               2 * (get_hardware_run().get_next_event() - missed_event) - 1);
+  }
+
+  /// Gives the next fragment of source 1 an implausible number. Returns its stamp once it is read.
+  int64_t create_raw_fragment() {
+    std::optional<int64_t> stamp_ns;
+    get_hardware().faulty_sources = 1U << 1;
+    get_faults().on_fragments = [&](SourceId source, const talvik_fragment_batch& batch,
+                                    size_t& count) {
+      if (source != 1 || count == 0 || stamp_ns) return;
+      FragmentHeader& header = *batch.fragments[0];
+      header.event += uint64_t{1} << 40;
+      header.checksum = compute_fragment_checksum(header);
+      stamp_ns = header.trigger_time_ns;
+    };
+    simulator.run_until([&] { return stamp_ns.has_value(); }, 1s, 20us);
+    get_faults().on_fragments = nullptr;
+    return stamp_ns.value();
+  }
+
+  /// Sends SIGTERM to readout:1, and returns the time until its exit.
+  Duration restart_readout() {
+    const Duration start_time = simulator.get_time();
+    cluster->request_restart(kReadout1, 100ms);
+    simulator.run_until([&] { return !cluster->get_process(kReadout1).is_running(); }, 2s, 1ms);
+    return simulator.get_time() - start_time;
   }
 
   EventNumber missed_event = 0;
@@ -140,6 +169,9 @@ TEST_P(RawTailRace, MarkCountOfCounterThatFreezesWithoutRecords) {
   get_faults() = {};
   const RunHistory& run = finish_test();
   EXPECT_TRUE(run.is_count_lower_bound);
+  EXPECT_EQ(run.decided_below, frozen_count);
+  EXPECT_EQ(run.raw_fragments.size(), cluster->get_config().cluster.readouts *
+                                          (get_hardware_run().get_next_event() - frozen_count));
   const Duration freeze_time(get_hardware_run().trigger_times_ns.at(frozen_count));
   for (const TriggerProgress& block : get_records<TriggerProgress>()) {
     if (!block.ends_luminosity_block) continue;
@@ -150,7 +182,7 @@ TEST_P(RawTailRace, MarkCountOfCounterThatFreezesWithoutRecords) {
 TEST_P(RawTailRace, FlagCountThatNoReadoutCanConfirm) {
   start_hardware({"trigger.luminosity_block=20s"}, {.record_capacity = 0});
   for (SourceId source = 0; source < cluster->get_config().cluster.readouts; ++source)
-    restart_node({Role::kReadout, source}, StopMode::kKill);
+    restart_node({Role::kReadout, source}, StopMode::kLostBuffer);
   wait_for_events(500);
   get_hardware().should_miss_trigger = [](SourceId, EventNumber) { return true; };
   simulator.run_for(100ms);
@@ -167,7 +199,8 @@ TEST_P(RawTailRace, MarkCountAfterPowerLossWithEmptyTriggerDisk) {
   simulator.run_for(300ms);
   get_hardware().lose_power();
   for (SourceId source = 0; source < 2; ++source) {
-    if ((GetParam() >> source) % 2 == 1) restart_node({Role::kReadout, source}, StopMode::kKill);
+    if ((GetParam() >> source) % 2 == 1)
+      restart_node({Role::kReadout, source}, StopMode::kLostBuffer);
   }
   cluster->start_node(kTriggerId);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
@@ -203,11 +236,55 @@ TEST_P(RawTailRace, SaveTailOfNarrowCounters) {
   get_faults() = {};
 }
 
+// The second fragment would wait for the interval between two raw batches.
+TEST_P(RawTailRace, SaveRawFragmentsAtOnceBeforePlannedExit) {
+  start_hardware();
+  const std::array stamps_ns{create_raw_fragment(), create_raw_fragment()};
+  EXPECT_LT(restart_readout(), 300ms);
+  const RunHistory& run = finish_test();
+  for (const int64_t stamp_ns : stamps_ns) EXPECT_TRUE(run.raw_fragments.contains({1, stamp_ns}));
+}
+
+TEST_P(RawTailRace, SaveRawFragmentsBeforePlannedExitWithoutTriggerNode) {
+  start_hardware();
+  const std::array stamps_ns{create_raw_fragment(), create_raw_fragment()};
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(100ms);
+  restart_readout();
+  cluster->start_node(kTriggerId);
+  const RunHistory& run = finish_test();
+  for (const int64_t stamp_ns : stamps_ns) EXPECT_TRUE(run.raw_fragments.contains({1, stamp_ns}));
+}
+
+// Expected failure: raw fragments wait in the memory of the process, which exits after 1 s.
+TEST_P(RawTailRace, KeepRawFragmentsAcrossPlannedExitWhileNoFilterWorks) {
+  start_hardware();
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kFilter) cluster->stop_node(node, StopMode::kKill);
+  }
+  const int64_t stamp_ns = create_raw_fragment();
+  restart_readout();
+  for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+  const bool is_saved = finish_test().raw_fragments.contains({1, stamp_ns});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+}
+
 TEST_P(RawTailRace, SaveNothingRawInHealthyRun) {
   start_hardware();
   wait_for_events(1000);
   EXPECT_FALSE(finish_test().is_count_lower_bound);
   EXPECT_TRUE(get_records<RawBatch>().empty());
+}
+
+// Sources 1 and 2 hold each fragment after the missed trigger under the number of the one before.
+TEST_P(RawTailRace, SaveIntactTailOfLaggingSourceFromDamagedBuffer) {
+  lose_power_after_missed_trigger(3);
+  restart_node(kReadout1, StopMode::kDamagedBuffer);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  const RunHistory& run = finish_test();
+  EXPECT_EQ(run.decided_below, missed_event);
+  const auto is_of_restarted_source = [](const auto& fragment) { return fragment.first == 1; };
+  EXPECT_GT(std::ranges::count_if(run.raw_fragments, is_of_restarted_source), 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, RawTailRace, testing::Range<uint64_t>(0, 4));

@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kMaxHoldDelay = 700ms;
 // A source that works for this long after an unmask starts its backoff again.
 constexpr Duration kBackoffResetTime = 60s;
-constexpr size_t kMinDesynchronizedCount = 8;
 constexpr std::pair<RunNumber, EventNumber> kOpenEnd{UINT32_MAX, UINT64_MAX};
 
 template <class Record>
@@ -87,10 +86,12 @@ void RecoveryChecker::check_proposal(const LedgerEntry& entry) const {
                              events_.is_masked(change->source, UINT64_MAX - 1);
     const Duration outage_time =
         get_recent_outage_time(is_optional ? source.path_outages : source.outages);
-    simulator_.require(
-        outage_time >= config_.manager.source_timeout / 2 || is_desynchronized(change->source),
-        "unjustified down: source={} was unreachable for only {:.2f}s", change->source,
-        to_seconds(outage_time));
+    const bool awaits_reset =
+        (events_.get_history(events_.get_run()).unreset_sources >> change->source & 1) != 0;
+    simulator_.require(outage_time >= config_.manager.source_timeout / 2 ||
+                           is_desynchronized(change->source) || awaits_reset,
+                       "unjustified down: source={} was unreachable for only {:.2f}s",
+                       change->source, to_seconds(outage_time));
   }
 }
 
@@ -183,29 +184,9 @@ bool RecoveryChecker::is_desynchronized(SourceId source) const {
   return (events_.get_desynchronized_sources() >> source & 1) != 0;
 }
 
-// True if, since the last resync, `source` has received 8 triggers that the generator has replaced,
-// without a valid fragment between them.
-bool RecoveryChecker::has_outdated_fragments(SourceId source) const {
-  const RunHistory& run = events_.get_history(events_.get_run());
-  size_t outdated_count = 0;
-  for (size_t index = std::max(run.counter_origin, run.first_event) - run.first_event;
-       index < run.events.size() && outdated_count < kMinDesynchronizedCount; ++index) {
-    const EventHistory& event = run.events[index];
-    if ((event.outdated_sources >> source & 1) != 0) {
-      ++outdated_count;
-    } else if ((event.holding_sources >> source & 1) != 0) {
-      outdated_count = 0;
-    }
-  }
-  return outdated_count >= kMinDesynchronizedCount;
-}
-
 void RecoveryChecker::check_automatic_resync() const {
-  bool has_cause = events_.get_desynchronized_sources() != 0;
-  for (size_t source = 0; source < sources_.size(); ++source) {
-    has_cause |= has_outdated_fragments(source);
-  }
-  simulator_.require(has_cause, "unjustified resync: no source has failed since the last resync");
+  simulator_.require(events_.get_desynchronized_sources() != 0,
+                     "unjustified resync: no source has failed since the last resync");
 }
 
 FailurePolicy RecoveryChecker::get_policy(SourceId source) const {

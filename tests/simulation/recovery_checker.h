@@ -64,7 +64,6 @@ class RecoveryChecker {
 
   Duration get_recent_outage_time(const Outages& outages) const;
   bool is_desynchronized(SourceId source) const;
-  bool has_outdated_fragments(SourceId source) const;
   bool is_masked_for_granted_events(SourceId source) const;
   FailurePolicy get_policy(SourceId source) const;
   void check_automatic_unmask(const LedgerEntry& entry, const SourceChange& unmask) const;

@@ -116,14 +116,14 @@ TEST_P(Regression, CommitGapThatReadoutNeverReported) {
     return message.sender == kReadout0 && message.receiver.role == Role::kFilter;
   };
   simulator.run_for(60ms);
-  restart_node(kReadout0, StopMode::kKill);
+  restart_node(kReadout0, StopMode::kLostBuffer);
   network.should_delay = [](const Message& message) {
     return message.sender == kReadout0 && message.receiver.role == Role::kManager;
   };
   wait_for("a loss is committed", [&] { return cluster->get_run().incomplete_count > 0; });
   EXPECT_GT(count_source_changes(SourceChange::kGap), 0);
   EXPECT_EQ(count_source_changes(SourceChange::kDown), 0);
-  restart_node(kReadout0, StopMode::kKill);
+  restart_node(kReadout0, StopMode::kLostBuffer);
   finish_test();
 }
 
@@ -159,7 +159,7 @@ TEST_P(Regression, ReuseNoNumberOfOldReportAfterAllButFiltersAreLost) {
   const EventNumber seen_end = accumulate_undecided_events();
   for (const NodeId node : cluster->get_nodes()) {
     if (node.role == Role::kFilter || node.role == Role::kStorage) continue;
-    restart_node(node, node == kTriggerId ? StopMode::kEmptyDisk : StopMode::kKill);
+    restart_node(node, node == kTriggerId ? StopMode::kEmptyDisk : StopMode::kLostBuffer);
   }
   simulator.run_for(2s);
   const RunHistory& run = finish_test();

@@ -1,4 +1,6 @@
 // An automatic resync meets a stop, a pause, a failover or another resync.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/hardware_fixture.h"
 #include "wire/storage_messages.h"
 
@@ -196,6 +198,28 @@ TEST_P(ResyncRace, RequestNoResyncForSporadicFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, ResyncRace, testing::Range<uint64_t>(0, 10));
+
+// A known issue: without a complete event between them, scattered conflicts count as consecutive.
+class StampConflictRace : public HardwareFixture {
+ protected:
+  void TearDown() override { EXPECT_NONFATAL_FAILURE(Race::TearDown(), "unjustified resync"); }
+};
+
+// Source 0 misnumbers single fragments, no event has a record, and source 1 loses its buffer.
+TEST_P(StampConflictRace, RequestNoResyncForScatteredConflictsAmongIncompleteEvents) {
+  start_cluster({"trigger.rate=1kHz", "readout.buffer_size=200kB", "manager.source_timeout=5s",
+                 "manager.block_events=1"},
+                {.fault_fraction = 0.3}, HardwareSettings{.record_capacity = 0});
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(1s);
+  get_hardware().set_credit_margin(1'000'000);  // No complete event follows the conflicts.
+  simulator.run_for(100ms);
+  restart_node(kReadout1, StopMode::kLostBuffer);
+  cluster->start_node(kTriggerId);
+  simulator.run_for(7s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, StampConflictRace, testing::Range<uint64_t>(0, 5));
 
 }  // namespace
 }  // namespace talvik::simulation

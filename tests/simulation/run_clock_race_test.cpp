@@ -1,5 +1,6 @@
 // The trigger restarts while no other node has the run clock, or the time of the run's start.
 #include "format/time_accounting.h"
+#include "roles/common/run_time_bound.h"
 #include "simulation/race_fixture.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -55,6 +56,16 @@ class RunClockRace : public Race {
     EXPECT_EQ(blocks.front().luminosity_block, 0);
     EXPECT_EQ(blocks.front().dead_times.front().cause, BusyCause::kUnmeasured);
     EXPECT_LE(blocks.back().start_time, max_clock_start_time);
+  }
+
+  Duration sum_unmeasured_time() {
+    Duration sum{};
+    for (const TriggerInterval& block : list_unmeasured_blocks()) {
+      for (const auto& [cause, duration] : block.dead_times) {
+        if (cause == BusyCause::kUnmeasured) sum += duration;
+      }
+    }
+    return sum;
   }
 
   std::vector<TriggerInterval> list_unmeasured_blocks() {
@@ -227,6 +238,74 @@ TEST_P(RunClockRace, RecoverRunClockFromDelayedSamples) {
   cluster->get_network().should_delay = nullptr;
   wait_for_events(200);
   check_run_clock();
+}
+
+TEST_P(RunClockRace, ContinueRunClockOfKilledGenerator) {
+  start_cluster({"manager.source_timeout=20s"});
+  std::optional<std::pair<Duration, Duration>> previous;  // The simulated time and the run time.
+  cluster->on_send = [&](const Message& message) {
+    const auto records = message.decode_as<TriggerRecords>();
+    if (!records || !records->run_time) return;
+    const Duration time = simulator.get_time();
+    if (previous) {
+      const Duration interval = time - previous->first;
+      const Duration lag = interval - (*records->run_time - previous->second);
+      simulator.require(lag <= get_max_drift(interval) + 1us,
+                        "wrong run clock: it steps back by {} ns", lag.count());
+    }
+    previous = {time, *records->run_time};
+  };
+  for (int restart_index = 0; restart_index < 4; ++restart_index) {
+    wait_for_events(50);
+    if (restart_index % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+    restart_node(kTriggerId, StopMode::kKill);
+  }
+  wait_for_events(50);
+  cluster->on_send = nullptr;
+  ASSERT_TRUE(previous);
+  check_run_clock();
+}
+
+TEST_P(RunClockRace, MarkOutageOfRebootedGeneratorAsUnmeasured) {
+  start_cluster({"manager.source_timeout=20s"});
+  wait_for_events(50);
+  cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
+  simulator.run_for(2s);
+  cluster->start_node(kTriggerId);
+  wait_for_events(50);
+  // The clock of the new boot measures this outage.
+  simulator.run_for(300ms);
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(1s);
+  cluster->start_node(kTriggerId);
+  wait_for_events(50);
+  finish_test();
+  EXPECT_NEAR(to_seconds(sum_unmeasured_time()), 2, 0.2);
+}
+
+TEST_P(RunClockRace, MarkRebootOfGeneratorWithinItsLookahead) {
+  start_cluster({"manager.source_timeout=20s", "trigger.lookahead=500ms"});
+  wait_for_events(50);
+  restart_node(kTriggerId, StopMode::kPowerLoss);
+  simulator.run_for(1s);
+  finish_test();
+  EXPECT_GT(sum_unmeasured_time(), 0ns);
+}
+
+TEST_P(RunClockRace, MarkRebootOfGeneratorThatIsKilledWhileItRecordsTheOutage) {
+  start_cluster({"manager.source_timeout=20s"});
+  wait_for_events(50);
+  cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
+  simulator.run_for(3s);
+  for (Duration lifetime = 1ms; lifetime < 30ms; lifetime += 1ms) {
+    cluster->start_node(kTriggerId);
+    simulator.run_for(lifetime);
+    cluster->stop_node(kTriggerId, StopMode::kKill);
+  }
+  cluster->start_node(kTriggerId);
+  wait_for_events(50);
+  finish_test();
+  EXPECT_GT(sum_unmeasured_time(), 2800ms);
 }
 
 TEST_P(RunClockRace, KeepRunClockAfterJoiningStoppedHardware) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/selection_version.h"
 #include "plugin/interface/selection_pool.h"
 
 namespace talvik::simulation {
@@ -21,8 +22,11 @@ class SelectionModel : public SelectionPool {
 
   const SelectionStatus& get_status() const override { return status_; }
 
-  SelectionDescription get_description(uint64_t /*selection_id*/) const override {
-    SelectionDescription description{"simulated", "1"};
+  SelectionDescription get_description(uint64_t selection_id) const override {
+    SelectionDescription description{
+        "simulated", format_selection_version(
+                         {.plugin_version = "1",
+                          .histogram_layout_id = get_histogram_layout(selection_id) ? 1U : 0U})};
     for (uint16_t path = 0; path < kPathCount; ++path)
       description.path_names.push_back(std::to_string(path));
     return description;

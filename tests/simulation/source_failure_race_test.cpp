@@ -171,7 +171,7 @@ class SourceFailureRace : public HardwareFixture {
   }
 
   void kill_and_wait_for_mask(NodeId readout) {
-    cluster->stop_node(readout, StopMode::kKill);
+    cluster->stop_node(readout, StopMode::kLostBuffer);
     wait_for("the source is masked", [&] { return is_masked(readout); });
   }
 
@@ -193,7 +193,7 @@ class SourceFailureRace : public HardwareFixture {
 
 TEST_P(SourceFailureRace, StopTriggerAtOnceForKilledReadout) {
   start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   require_hold(2s, 0.02 * kRateHz);
   cluster->start_node(kReadout1);
   const EventNumber held_event = get_next_event();
@@ -224,7 +224,7 @@ TEST_P(SourceFailureRace, StopTriggerSoonForSilentReadout) {
 TEST_P(SourceFailureRace, ChargeHoldToReadoutAfterStallOfTrigger) {
   const bool is_killed = GetParam() % 2 == 0;
   start_hardware({kLargeBuffers});
-  is_killed ? cluster->stop_node(kReadout1, StopMode::kKill)
+  is_killed ? cluster->stop_node(kReadout1, StopMode::kLostBuffer)
             : cluster->get_process(kReadout1).pause();
   cluster->get_process(kTriggerId).pause();
   simulator.run_for(400ms);
@@ -257,7 +257,7 @@ TEST_P(SourceFailureRace, FireOnlyGrantedCreditForFailedReadoutWhileTriggerNodeI
   const bool is_killed = GetParam() % 2 == 0;
   is_killed ? cluster->stop_node(kTriggerId, StopMode::kKill)
             : cluster->get_process(kTriggerId).pause();
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   const EventNumber first_event = get_next_event();
   simulator.run_for(10ms);  // A write may be under way.
   const EventNumber credit_limit = get_hardware().get_credit_limit();
@@ -282,7 +282,7 @@ TEST_P(SourceFailureRace, FireOnlyGrantedCreditForFailedReadoutWhileTriggerNodeI
 
 TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {
   start_hardware();
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   simulator.run_for(20ms);
   const EventNumber held_event = get_next_event();
   run_into_step(900ms, 15ms);
@@ -301,7 +301,7 @@ TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {
 
 TEST_P(SourceFailureRace, StopOrMaskDuringHold) {
   start_hardware();
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   run_into_step(900ms, 20ms);
   if (GetParam() % 2 == 1) {
     execute_command(*cluster, {Command::kMask, kReadout1});
@@ -335,7 +335,7 @@ TEST_P(SourceFailureRace, KeepHoldOfBrokenFrontEndAfterItsReadoutRestarts) {
   start_hardware();
   break_front_end();
   wait_for_steps(3);
-  restart_node(kReadout1, StopMode::kKill);
+  restart_node(kReadout1, StopMode::kLostBuffer);
   restart_node(cluster->get_leader(), StopMode::kKill);
   simulator.run_for(300ms);
   require_hold(400ms);
@@ -358,7 +358,7 @@ TEST_P(SourceFailureRace, EndHoldWithRun) {
 
 TEST_P(SourceFailureRace, MaskAndUnmaskAcrossFailoverAndPause) {
   start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   run_into_step(920ms, 15ms);
   restart_node(cluster->get_leader(), StopMode::kKill);
   wait_for_steps(1);
@@ -393,9 +393,9 @@ TEST_P(SourceFailureRace, UnmaskInNextRun) {
 
 TEST_P(SourceFailureRace, HoldTriggerBeyondMaskLimitOfGroup) {
   start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   run_into_step(0ms, 20ms);
-  cluster->stop_node(kReadout2, StopMode::kKill);
+  cluster->stop_node(kReadout2, StopMode::kLostBuffer);
   simulator.run_for(1200ms);
   restart_node(cluster->get_leader(), StopMode::kKill);
   require_hold(500ms);
@@ -515,7 +515,7 @@ TEST_P(SourceFailureRace, KeepHoldOfSilentSourceIfMaskIsScheduled) {
   start_hardware();
   silence_source();
   wait_for_steps(1);
-  restart_node(kReadout1, StopMode::kKill);
+  restart_node(kReadout1, StopMode::kLostBuffer);
   simulator.run_for(500ms);
   execute_command(
       *cluster,
@@ -536,7 +536,7 @@ TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentUntilItDelivers) {
   wait_for("the source is silent", is_silent);
   simulator.run_for(500ms);
   if (GetParam() % 4 < 2) {
-    restart_node(kReadout1, StopMode::kKill);
+    restart_node(kReadout1, StopMode::kLostBuffer);
   } else {
     stop_run();
     start_run(*cluster);
@@ -556,7 +556,7 @@ TEST_P(SourceFailureRace, HoldTriggerAtScheduledUnmaskOfDownReadout) {
   GetParam() % 2 == 0 ? start_hardware() : start_cluster({"manager.source_timeout=1s"});
   if (GetParam() % 2 == 0) get_hardware().credit_margin = 0;
   const EventNumber end_event = mask_until(2003);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for_steps(2);
   simulator.run_for(1500ms);
   EXPECT_EQ(cluster->get_run().decided_below, get_mask_end(end_event));
@@ -594,7 +594,7 @@ TEST_P(SourceFailureRace, KeepMaskBeyondScheduledUnmaskWhileNoManagerRuns) {
   std::erase_if(managers, [](NodeId node) { return node.role != Role::kManager; });
   for (const NodeId manager : managers) cluster->stop_node(manager, StopMode::kKill);
   wait_for("the triggers pass the event", [&] { return get_next_event() > end_event + 200; });
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   for (const NodeId manager : managers) cluster->start_node(manager);
   wait_for_steps(2);
   cluster->start_node(kReadout1);
@@ -616,7 +616,7 @@ TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
   if (GetParam() % 2 == 1) execute_command(*cluster, {Command::kMask, kReadout1});
   simulator.run_for(200ms);
   ASSERT_TRUE(is_silent());
-  restart_node(kReadout1, StopMode::kKill);
+  restart_node(kReadout1, StopMode::kLostBuffer);
   if (GetParam() >= 4) restart_node(cluster->get_leader(), StopMode::kKill);
   simulator.run_for(3s);
   EXPECT_TRUE(is_silent());
@@ -651,7 +651,7 @@ TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmas
   start_hardware({is_required ? "fragments.required=true" : kOptionalGroup, kLargeBuffers,
                   "manager.source_timeout=1s"});
   const EventNumber end_event = mask_until(6003);
-  is_silent ? silence_source() : cluster->stop_node(kReadout1, StopMode::kKill);
+  is_silent ? silence_source() : cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   get_hardware().set_credit_margin(200);
   wait_for("the triggers reach the event", [&] { return get_next_event() >= end_event; });
   simulator.run_for(700ms);
@@ -787,6 +787,23 @@ TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughTriggerAndManagerFail) {
   finish_test();
 }
 
+// With an odd seed, the source is not repaired.
+TEST_P(SourceFailureRace, RestartAutoMaskTimeoutAtUnmaskOfSourceThatIsStillDown) {
+  start_hardware({"manager.auto_mask_after=3s", "manager.source_timeout=1s"});
+  silence_source();
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  execute_command(*cluster, {Command::kUnmask, kReadout1});
+  simulator.run_for(200ms);
+  const bool is_repaired = GetParam() % 2 == 0;
+  if (is_repaired) get_faults().on_fragments = nullptr;
+  simulator.run_for(2500ms);
+  EXPECT_EQ(count_mask_records(), 1);
+  simulator.run_for(1s);
+  EXPECT_EQ(is_masked(kReadout1), !is_repaired);
+  get_faults().on_fragments = nullptr;
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MoveNoMaskIfReadoutTriggerAndManagerFail) {
   const bool is_automatic = GetParam() % 2 == 0;
   start_hardware({is_automatic ? "manager.auto_mask_after=1s" : "fragments.required=false",
@@ -799,7 +816,7 @@ TEST_P(SourceFailureRace, MoveNoMaskIfReadoutTriggerAndManagerFail) {
     simulator.run_for(300ms);
     execute_command(*cluster, {Command::kMask, kReadout1});
   }
-  for (const NodeId node : {kReadout1, kTriggerId}) cluster->stop_node(node, StopMode::kKill);
+  for (const NodeId node : {kReadout1, kTriggerId}) cluster->stop_node(node, StopMode::kLostBuffer);
   restart_node(cluster->get_leader(), StopMode::kKill);
   simulator.run_for(5s);
   EXPECT_EQ(count_mask_records(), 1);
@@ -887,7 +904,7 @@ TEST_P(SourceFailureRace, DecideBacklogIfReadoutThatManagersMissDiesOrRestarts) 
   simulator.run_for(2s);
   if (GetParam() % 4 < 2) wait_for("the source is masked", [&] { return is_masked(kReadout1); });
   set_blocked(Role::kTrigger, true);
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   const bool restarts_in_partition = GetParam() >= 4;
   if (restarts_in_partition) cluster->start_node(kReadout1);
   command_filters(Command::kUndrain);
@@ -965,7 +982,7 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheRe
   expect_end_of_stall(first_event);
 }
 
-// Expected failure: journal/bugs/attack-masks.md.
+// Expected failure: the backlog waits for any filter that reaches the readout.
 TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyFilterWithoutStorageReachesTheReadout) {
   stall_run_by_blocking_filters();
   set_blocked(Role::kStorage, true, kFilter0);
@@ -1001,15 +1018,18 @@ TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {
   finish_test();
 }
 
-// Expected failure: X29 in journal/bugs/contradictions.md.
+// Expected failure: the timeout starts at the eighth outstanding fragment, and has 0.5 s added.
 TEST_P(SourceFailureRace, DeclareSilentSourceDownAfterSourceTimeout) {
-  const bool is_rate_low = GetParam() % 2 == 0;
-  start_hardware({is_rate_low ? "trigger.rate=2Hz" : "trigger.rate=2kHz"});
+  start_hardware({"trigger.rate=2kHz"});
+  if (GetParam() % 2 == 0) get_hardware().set_rate(2);
   silence_source();
   const EventNumber first_event = get_next_event();
   wait_for("a fragment is outstanding", [&] { return get_next_event() > first_event; });
   const Duration start_time = simulator.get_time();
-  wait_for("the source is down", [&] { return cluster->get_run().excluded_sources != 0; });
+  // At 2 Hz, the eight fragments that start the timeout can take over kProgressTimeout.
+  wait_until(
+      *cluster, "the source is down", [&] { return cluster->get_run().excluded_sources != 0; },
+      30s);
   const Duration excess_time = simulator.get_time() - start_time - 1s;  // `source_timeout`.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(excess_time, 200ms), "excess_time");
 }

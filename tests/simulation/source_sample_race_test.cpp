@@ -1,5 +1,6 @@
 // A readout's own samples show that its source has lost count, has failed, or works again.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/hardware_fixture.h"
 
@@ -93,7 +94,7 @@ TEST_P(SourceSampleRace, KeepHoldOfSilentSourceUntilValidFragment) {
   lose_all_fragments();
   wait_for("the trigger is held", [&] { return count_notices("trigger_held") > 0; });
   if (GetParam() % 2 == 0) {
-    restart_node(kReadout1, StopMode::kKill);
+    restart_node(kReadout1, StopMode::kLostBuffer);
   } else {
     execute_command(*cluster, {Command::kResync});
   }
@@ -111,7 +112,7 @@ TEST_P(SourceSampleRace, KeepHoldOfSilentSourceUntilValidFragment) {
 TEST_P(SourceSampleRace, DeclareSourceDownThatFailsSoonAfterGap) {
   start_hardware({"manager.source_timeout=5s"});
   if (GetParam() % 2 == 0) {
-    restart_node(kReadout1, StopMode::kKill);
+    restart_node(kReadout1, StopMode::kLostBuffer);
   } else {
     execute_command(*cluster, {Command::kMask, kReadout1});
     simulator.run_for(300ms);
@@ -121,6 +122,27 @@ TEST_P(SourceSampleRace, DeclareSourceDownThatFailsSoonAfterGap) {
   lose_all_fragments();
   simulator.run_for(6s);
   EXPECT_EQ(count_notices("trigger_held"), 1);
+  finish_without_faults();
+}
+
+// Expected failure: the events before a restarted readout's first manager status count as a gap.
+TEST_P(SourceSampleRace, DeclareSourceDownAfterOneTimeoutIfItIsDeadFromARestartOn) {
+  start_hardware({"manager.source_timeout=5s", "readout.buffer_size=20kB"});
+  const auto change_manager_links = [&](auto method) {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kManager) (cluster->get_network().*method)(node, kReadout1);
+    }
+  };
+  change_manager_links(&Network::block_link);
+  restart_node(kReadout1, StopMode::kLostBuffer);
+  lose_all_fragments();
+  simulator.run_for(300ms);
+  change_manager_links(&Network::unblock_link);
+  const Duration start_time = simulator.get_time();
+  wait_until(
+      *cluster, "the trigger is held", [&] { return count_notices("trigger_held") > 0; }, 20s);
+  const Duration detection_time = simulator.get_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(detection_time, 7s), "detection_time");
   finish_without_faults();
 }
 
@@ -143,7 +165,7 @@ TEST_P(SourceSampleRace, CountNoFurtherFailureForUnmaskOfSourceThatIsDown) {
     execute_command(*cluster, {Command::kMask, kReadout1});
     execute_command(*cluster, {Command::kUnmask, kReadout1});
   }
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   for (size_t count = 1; count <= 3; ++count) {
     if (count > 1) execute_command(*cluster, {Command::kUnmask, kReadout1});
     wait_for("the source is masked", [&] { return count_notices("source_masked") == count; });

@@ -31,7 +31,7 @@ TEST_P(StarvationRace, DeclareReadoutDownIfTheFiltersConfirmItsSilence) {
   cluster->get_network().should_delay = [](const Message& message) {
     return message.type == ReadoutStatus::kType;
   };
-  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
   wait_for("the source is down", [&] { return count_down_records() > 0; });
   cluster->start_node(kReadout1);
   finish_test();

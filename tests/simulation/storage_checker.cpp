@@ -120,10 +120,10 @@ void StorageChecker::check_receipt(const DeletionReceipt& receipt) {
 void StorageChecker::add_possible_prune(const LuminosityBlock& block) {
   LuminosityBlockPrune prune{block.run, block.interval.luminosity_block + 1,
                              block.interval.end_event};
-  if (auto batch = batches_.lower_bound({block.run, prune.end_event}); batch != batches_.begin()) {
-    const BlockOutcome& last = std::prev(batch)->second.outcome;
-    if (last.run == block.run && last.get_events().end > prune.end_event)
-      prune.end_event = last.first_event;
+  for (auto batch = batches_.lower_bound({block.run, 0});
+       batch != batches_.lower_bound({block.run, block.interval.end_event}); ++batch) {
+    if (batch->second.outcome.get_events().end > block.interval.end_event)
+      prune.end_event = std::min(prune.end_event, batch->first.first_event);
   }
   possible_prunes_.push_back(prune);
 }
@@ -203,13 +203,24 @@ std::optional<std::string> StorageChecker::compare_batch(const BatchView& batch)
     std::vector<const FragmentHeader*> fragments(header.source_count);
     for (const FragmentHeader* fragment : event.fragments) fragments[fragment->source] = fragment;
     events_.check_event(header.run, event.header.event, fragments);
+    const PathList paths = kept.get_paths();
+    const bool has_partial_path = std::ranges::count(paths, kPartialPath) > 0;
     for (size_t source = 0; source < fragments.size(); ++source) {
       const bool is_missing = std::ranges::any_of(outcome.missing, [&](const MissingRange& range) {
         return range.source == source && kept.index - range.first_index < range.count;
       });
-      if (is_missing != (fragments[source] == nullptr)) {
+      const bool is_dropped = kept.is_reduced() && (source != kRecordSource || !has_partial_path);
+      if ((is_missing || is_dropped) != (fragments[source] == nullptr)) {
         return fmt::format("event={} has a wrong list of missing sources", event.header.event);
       }
+    }
+    if (!kept.is_reduced()) continue;
+    const Verdict verdict =
+        workload_.get_verdict(header.run, event.header.event, kept.filter.value_or(outcome.filter));
+    const bool has_product = !verdict.products.empty() && paths != PathList{kPartialPath};
+    if (event.trailer.products.size() != (has_product ? 1 : 0) ||
+        event.header.size != kept.record_size) {
+      return fmt::format("event={} has a wrong record", event.header.event);
     }
   }
   return std::nullopt;

@@ -7,8 +7,8 @@ namespace talvik::simulation {
 
 class StorageChecker {
  public:
-  StorageChecker(Simulator& simulator, EventChecker& events)
-      : simulator_(simulator), events_(events) {}
+  StorageChecker(Simulator& simulator, EventChecker& events, const Workload& workload)
+      : simulator_(simulator), events_(events), workload_(workload) {}
 
   /// Adds the next storage node. `disk` must outlive the checker.
   void add_node(const MemoryFileSystem& disk) { nodes_.push_back({&disk}); }
@@ -55,6 +55,7 @@ class StorageChecker {
 
   Simulator& simulator_;
   EventChecker& events_;
+  const Workload& workload_;
   std::vector<StorageNode> nodes_;
   std::map<BatchKey, Batch> batches_;
   std::map<RunNumber, EventNumber> pruned_ends_;

@@ -67,9 +67,9 @@ Undo cut_off_log(Cluster& cluster, NodeId node) {
 Undo impair_role(Cluster& cluster, NodeId node) {
   if (node.role == Role::kManager) return cut_off_log(cluster, node);
   if (node.role == Role::kStorage) return impair_disk(cluster, node);
-  return block_links(
-      cluster, node,
-      {cluster.draw_node(cluster.get_simulator().draw_choice({Role::kReadout, Role::kStorage}))});
+  const Role role =
+      cluster.get_simulator().draw_choice({Role::kReadout, Role::kStorage, Role::kFilter});
+  return block_links(cluster, node, {cluster.draw_node(role)});
 }
 
 }  // namespace

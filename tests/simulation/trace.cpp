@@ -6,10 +6,13 @@
 #include "wire/contact_messages.h"
 #include "wire/evidence_messages.h"
 #include "wire/filter_messages.h"
+#include "wire/histogram_messages.h"
 #include "wire/manager_messages.h"
 #include "wire/menu_messages.h"
+#include "wire/pool_messages.h"
 #include "wire/pull_messages.h"
 #include "wire/raw_messages.h"
+#include "wire/restart_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
 
@@ -73,18 +76,22 @@ std::string describe_body(const Message& message) {
 std::string describe_message(const Message& message) {
   return fmt::format(
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
-      describe_body<
-          ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus, TriggerRecords,
-          AnnouncementRequest, EvidenceRequest, FragmentEvidence, RunSummaryRequest,
-          RunSummaryResponse, ReadoutStatus, FragmentRequest, FragmentResponse, PullProbe, PullEcho,
-          FilterStatus, Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd,
-          CensusRequest, WitnessRequest, StartWitness, ManagerWait, CensusResult, Succession,
-          ReadoutContacts, StandbyConnections, HeldBlock, SelectionRequest, SelectionStatus,
-          DescriptionRequest, DescriptionResponse, MenuAnnouncement, BlockReturn, BatchWrite,
-          WriteCreditRequest, WriteCredit, WriteCreditReturn, CreditPoll, CreditPollResult,
-          WriteQueueHeartbeat, BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
-          LedgerFileRequest, LedgerFileResponse, RawRequest, RawWrite, RawReport, RawCommit,
-          FetchRequest, FetchResponse, CopyRequest, CopyResponse, FilterExclusion>(message));
+      describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
+                    TriggerRecords, AnnouncementRequest, EvidenceRequest, FragmentEvidence,
+                    HoldConfirmation, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
+                    FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
+                    Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd,
+                    CensusRequest, WitnessRequest, StartWitness, ManagerWait, CensusResult,
+                    Succession, ReadoutContacts, StandbyConnections, HeldBlock, SelectionRequest,
+                    SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement,
+                    BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
+                    CreditPoll, CreditPollResult, WriteQueueHeartbeat, BatchWriteResult,
+                    StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
+                    LedgerFileResponse, RawRequest, RawWrite, RawReport, RawCommit, FetchRequest,
+                    FetchResponse, CopyRequest, CopyResponse, FilterExclusion, PoolLayout,
+                    SlotOffer, PoolProbe, SlotDemand, SlotGrant, SelectionTask, SelectionResult,
+                    WinningEvents, HistogramReport, HistogramTotals, RestartRequest, RestartReport>(
+          message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

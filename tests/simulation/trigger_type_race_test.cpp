@@ -135,8 +135,8 @@ TEST_P(TriggerTypeRace, MeasureRateOfTypeThatOftenReachesItsLimit) {
   // Each trigger needs 5 ms. The statistical error is 0.33 ms for one cycle and 0.17 ms for four.
   // This hardware only answers polls, so the run clock dates each grant about 1 ms too early.
   const Duration mean_time = live_time / static_cast<int64_t>(count_triggers(kCalibrationType));
-  EXPECT_GT(mean_time, 4500us);
-  EXPECT_LT(mean_time, 6500us);
+  EXPECT_GT(mean_time, 5100us);
+  EXPECT_LT(mean_time, 6300us);
 }
 
 TEST_P(TriggerTypeRace, CompleteOtherTypesWhenPartialSourceDies) {
@@ -204,6 +204,31 @@ TEST_P(TriggerTypeRace, TestSilentPartialSourceWithItsOwnType) {
   wait_for_events(300);
   const size_t calibration_count = count_triggers(kCalibrationType);
   EXPECT_LE(finish_test().incomplete_count, calibration_count);
+}
+
+// readout:3 answers every type.
+TEST_P(TriggerTypeRace, FireOneTestTriggerASecondIfAnotherSilentSourceAnswersItsType) {
+  start_cluster({"cluster.readouts=4", "trigger.rate=1kHz", "readout.buffer_size=200kB"},
+                {.has_trigger_types = true}, HardwareSettings{});
+  constexpr uint64_t kSilentSources = 0b1100;
+  get_hardware().faulty_sources = kSilentSources;
+  const auto get_down_sources = [&] {
+    return cluster->get_checker().get_events().get_down_sources();
+  };
+  get_hardware().is_front_end_stalled = [](SourceId source) { return source == 2; };
+  wait_until(
+      *cluster, "the partial source is down", [&] { return get_down_sources() != 0; }, 60s);
+  get_hardware().is_front_end_stalled = [](SourceId source) { return source >= 2; };
+  wait_until(
+      *cluster, "both are down", [&] { return get_down_sources() == kSilentSources; }, 60s);
+  simulator.run_for(500ms);
+  const EventNumber first_event = get_hardware_run().get_next_event();
+  simulator.run_for(5s);
+  EXPECT_LE(get_hardware_run().get_next_event() - first_event, 6);
+  get_hardware().is_front_end_stalled = nullptr;
+  wait_until(
+      *cluster, "both are up", [&] { return get_down_sources() == 0; }, 10s);
+  finish_test();
 }
 
 TEST_P(TriggerTypeRace, ResyncPartialSourceThatMissesATrigger) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "simulation/histogram_checker.h"
 #include "simulation/selection_model.h"
 
 namespace talvik::simulation {
@@ -88,6 +89,9 @@ class Selection final : public SelectionModel {
 
   MutableByteView get_event_memory() override { return memory_; }
   uint32_t get_slot_count() const override { return slot_count_; }
+  std::shared_ptr<const HistogramLayout> get_histogram_layout(uint64_t /*id*/) const override {
+    return workload_.has_histograms ? get_simulated_layout() : nullptr;
+  }
 
   JobId submit(SelectionJob request, Callback callback) override {
     const auto job =
@@ -172,13 +176,15 @@ class Selection final : public SelectionModel {
                               ? nullptr
                               : reinterpret_cast<const FragmentHeader*>(&memory_.at(offset * 8));
     }
-    observer_.check_event(job.run, job.first_event + index, fragments);
+    observer_.check_input(job.run, job.first_event + index, fragments);
     const uint16_t filter = process_.get_id().index;
     Verdict verdict = workload_.get_verdict(job.run, job.first_event + index, filter);
     if (workload_.has_trigger_types) {
       verdict.conditions_version =
           fmt::format("{}.{}", job.luminosity_block, workload_.has_filter_verdicts ? filter : 0);
     }
+    if (workload_.has_histograms && !verdict.error)
+      verdict.fills = create_fills(job.first_event + index, filter);
     observer_.check_context(job.run, job.first_event + index, filter,
                             {job.luminosity_block, get_trigger_type(job.trigger_types, index),
                              verdict.conditions_version});
@@ -254,6 +260,17 @@ bool Workload::is_authentic(const FragmentHeader& fragment) const {
                  expected.data());
   return fragment.payload_size == expected[0].payload_size &&
          std::memcmp(&fragment, expected.data(), sizeof fragment + fragment.payload_size) == 0;
+}
+
+MenuRequest create_reduced_menu() {
+  using Sources = std::vector<SourceId>;
+  using Products = std::vector<std::string>;
+  return {.paths = {{std::to_string(kPhysicsPath), 1, {"physics", "scouting"}},
+                    {"1", 1, {"scouting"}},
+                    {std::to_string(kPartialPath), 1, {"partial"}},
+                    {std::to_string(kPathCount - 1), 1, {"scouting"}}},
+          .streams = {{"scouting", Sources{}, Products{"ev*"}, true},
+                      {"partial", Sources{kRecordSource}, Products{}, true}}};
 }
 
 std::unique_ptr<FragmentSource> create_source(const Workload& workload, SourceId source,

@@ -46,7 +46,9 @@ struct Workload {
   bool are_sources_stalled = false;
   /// Of the slow sources: the least time between two fragments.
   std::map<SourceId, Duration> fragment_intervals;
-  bool has_trigger_types = false;  ///< The selection then reports conditions too.
+  bool has_trigger_types = false;    ///< The selection then reports conditions too.
+  bool has_histograms = false;       ///< See HistogramChecker.
+  bool has_reduced_streams = false;  ///< The first run configures create_reduced_menu.
 
   bool answers_type(SourceId source, TriggerType type) const;
   /// Of any trigger type.
@@ -62,6 +64,13 @@ struct Workload {
   bool is_authentic(const FragmentHeader& fragment) const;
 };
 
+/// Only this path keeps whole events in create_reduced_menu.
+inline constexpr uint16_t kPhysicsPath = 0;
+/// Its records have only kRecordSource. Those of the other paths have only the products.
+inline constexpr uint16_t kPartialPath = 2;
+inline constexpr SourceId kRecordSource = 1;
+MenuRequest create_reduced_menu();
+
 /// What the simulated plug-ins report to the checker.
 class WorkloadObserver {
  public:
@@ -73,7 +82,7 @@ class WorkloadObserver {
   virtual void check_context(RunNumber run, EventNumber event, uint16_t filter,
                              const EventContext& context) = 0;
   /// `fragments` are the input of a selection, by source; null for an absent one.
-  virtual void check_event(RunNumber run, EventNumber event,
+  virtual void check_input(RunNumber run, EventNumber event,
                            std::span<const FragmentHeader* const> fragments) = 0;
 };
 

@@ -6,7 +6,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 HEADERS = "\n".join(path.read_text() for path in [
     *ROOT.glob("src/wire/*.h"), ROOT / "src/roles/storage/peer_messages.h"])
-PAGES = "\n".join(path.read_text() for path in ROOT.glob("docs/*-protocol.md"))
+PAGES = "\n".join(path.read_text() for path in ROOT.glob("docs/internals/*-protocol.md"))
 
 
 def parse_type_numbers():

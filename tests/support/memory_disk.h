@@ -28,7 +28,8 @@ class MemoryFileSystem final : public FileSystem {
   };
 
   uint64_t capacity_bytes = uint64_t{1} << 40;
-  bool is_read_only = false;  ///< As ext4 after an error, where even a sync fails.
+  bool is_read_only = false;      ///< As ext4 after an error, where even a sync fails.
+  bool is_copy_on_write = false;  ///< An overwrite needs as much free space as an append.
   /// Called with the name of each operation ("open", "read", "write", "sync", "rename", "remove",
   /// "create_directories", "sync_directory") and its path, before it takes effect. A returned
   /// error is thrown.
@@ -168,6 +169,8 @@ class MemoryFileSystem final : public FileSystem {
               0) {
         fail(std::errc::invalid_argument, path_);
       }
+      if (disk_.is_copy_on_write && data.size() > disk_.get_free_bytes())
+        fail(std::errc::no_space_on_device, path_);
       allocate(offset + data.size());
       std::ranges::copy(data, inode_->contents.data() + offset);
       inode_->dirty_ranges.emplace_back(offset, offset + data.size());

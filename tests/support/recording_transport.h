@@ -7,7 +7,7 @@
 namespace talvik {
 
 /// Keeps the messages that a role sends, without their payloads.
-class RecordingTransport final : public Transport {
+class RecordingTransport : public Transport {
  public:
   void send_frame(NodeId peer, MessageType type, ByteView body,
                   std::span<const ByteView> /*payload*/) override {

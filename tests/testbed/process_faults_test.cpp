@@ -40,6 +40,14 @@ TEST_F(ProcessFaultTest, fail_writes_only_in_data_directory) {
   EXPECT_TRUE(testbed->get_process_environment({Role::kStorage, 0}).variables.empty());
 }
 
+TEST_F(ProcessFaultTest, survive_concurrent_first_calls_of_interposed_function) {
+  create_testbed("fault = [{action = 'full_disk', at = '0s', target = 'storage:1'}]");
+  std::filesystem::create_directories(directory);
+  EXPECT_EQ(run_command(kStorage, fmt::format("{} {}", TALVIK_CONCURRENT_FIRST_CALLS,
+                                              (directory / "fifo").string())),
+            "returned");
+}
+
 TEST_F(ProcessFaultTest, delay_sync) {
   create_testbed(
       "fault = [{action = 'slow_sync', at = '0s', target = 'storage', delay = '200ms'}]");

@@ -14,3 +14,5 @@ foreach(source IN LISTS all_sources)
   endif()
   target_sources(talvik_unit_${name} PRIVATE ${source})
 endforeach()
+# The selection worker is a program, and has no library.
+target_sources(talvik_unit_plugin PRIVATE ${PROJECT_SOURCE_DIR}/src/plugin/worker/write_protection.cpp)

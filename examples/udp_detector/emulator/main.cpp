@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 #include <cstring>
-#include <fstream>
 #include <iostream>
 #include <thread>
 
@@ -63,7 +62,7 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
 
 [[noreturn]] void run_trigger_unit(TriggerUnit& unit, const UdpSocket& socket,
                                    std::deque<FrontEnd>& front_ends,
-                                   std::optional<ReadingFault> fault, std::ostream& log) {
+                                   std::optional<ReadingFault> fault, TriggerLog& log) {
   // Returns the unit's fencing token.
   const auto send_status = [&](const sockaddr_in& peer, size_t max_record_count = 0) {
     Status status = unit.get_status(0);
@@ -100,14 +99,13 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
     if (fault) fault->handle_empty_queue();
     if (now_ns >= flush_time_ns) {
       flush_time_ns = now_ns + kLogFlushIntervalNs;
-      log.flush();
+      log.flush_rows();
     }
   }
 }
 
 [[noreturn]] void run_emulator(const Options& options) {
-  std::ofstream log(options.log_path);
-  if (!log) throw std::system_error(errno, std::generic_category(), options.log_path);
+  TriggerLog log(options.log_path);
   const sockaddr_in address = parse_address(options.address, options.port);
   const UdpSocket socket;
   const uint16_t port = socket.bind_address(address);

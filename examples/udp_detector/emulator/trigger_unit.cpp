@@ -20,10 +20,8 @@ constexpr size_t kMaxCalibrationCredit = 65536;
 
 }  // namespace
 
-TriggerUnit::TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, std::ostream& log)
-    : random_(seed), bunch_gaps_(rate_hz / kBunchRateHz), line_(line), log_(log) {
-  log_ << "kind,run,time_ns,value,type\n";
-}
+TriggerUnit::TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, TriggerLog& log)
+    : random_(seed), bunch_gaps_(rate_hz / kBunchRateHz), line_(line), log_(log) {}
 
 bool TriggerUnit::advance_time(int64_t now_ns) {
   now_ns_ = now_ns;
@@ -147,7 +145,7 @@ void TriggerUnit::set_mode(Operation mode) {
   mode_ = mode;
   if (mode != Operation::kStop) return;
   write_row("stop", status_.time_ns, status_.next_event);
-  log_.flush();
+  log_.flush_rows();
 }
 
 void TriggerUnit::reset_front_ends(uint64_t counter) {
@@ -171,8 +169,9 @@ void TriggerUnit::offer_trigger() {
     records_.push_back({static_cast<uint64_t>(next_crossing_), static_cast<uint64_t>(type)});
     next_pulse_.event = status_.next_event++;
     next_pulse_.crossing = next_crossing_;
-    line_.get_pulse(line_.pulse_count) = next_pulse_;
-    ++line_.pulse_count;
+    const uint64_t sequence = line_.pulse_count;
+    line_.get_pulse(sequence) = next_pulse_;
+    line_.pulse_count.store(sequence + 1, std::memory_order_release);
     ++next_pulse_.counter;
     status_.time_ns = time_ns;
   } else if (mode_ != Operation::kPause) {
@@ -208,8 +207,8 @@ bool TriggerUnit::is_live() const {
          (status_.time_ns < busy_start_ns_ || status_.time_ns >= busy_end_ns_);
 }
 
-void TriggerUnit::write_row(const char* kind, int64_t time_ns, uint64_t value, int type) {
-  log_ << kind << ',' << next_pulse_.run << ',' << time_ns << ',' << value << ',' << type << '\n';
+void TriggerUnit::write_row(std::string_view kind, int64_t time_ns, uint64_t value, int type) {
+  log_.add_row(kind, next_pulse_.run, time_ns, value, type);
 }
 
 }  // namespace udp_detector

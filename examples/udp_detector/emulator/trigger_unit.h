@@ -1,10 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <ostream>
 #include <random>
 
 #include "emulator/trigger_line.h"
+#include "emulator/trigger_log.h"
 
 namespace udp_detector {
 
@@ -12,7 +12,7 @@ namespace udp_detector {
 class TriggerUnit {
  public:
   /// Writes a CSV row to `log` for each trigger, veto, command, and interval without credit.
-  TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, std::ostream& log);
+  TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, TriggerLog& log);
 
   /// Offers the triggers up to the monotonic time `now_ns`. Returns true if it fired any.
   bool advance_time(int64_t now_ns);
@@ -45,12 +45,12 @@ class TriggerUnit {
   uint16_t choose_type(int64_t time_ns);
   void count_time(int64_t end_ns);
   bool is_live() const;
-  void write_row(const char* kind, int64_t time_ns, uint64_t value, int type = 0);
+  void write_row(std::string_view kind, int64_t time_ns, uint64_t value, int type = 0);
 
   std::mt19937_64 random_;
   std::geometric_distribution<int64_t> bunch_gaps_;
   TriggerLine& line_;
-  std::ostream& log_;
+  TriggerLog& log_;
   Status status_{};
   Operation mode_ = Operation::kStop;
   uint64_t credit_limit_ = 0;

@@ -11,9 +11,10 @@ namespace {
 constexpr uint32_t kMaxOccurrences = 100'000;
 constexpr uint64_t kFaultSeed = 0x6661756c74;
 constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill", "restart", "pause", "join", "drain", "partition", "delay_responses", "delay_fragments",
-     "throttle", "slow_sync", "full_disk", "io_error", "clock_step", "drop_fragments",
-     "duplicate_fragments", "reorder_fragments", "corrupt_fragments", "misnumber_fragments"});
+    {"kill", "restart", "terminate", "pause", "join", "drain", "partition", "delay_responses",
+     "delay_fragments", "throttle", "slow_sync", "full_disk", "io_error", "clock_step",
+     "drop_fragments", "duplicate_fragments", "reorder_fragments", "corrupt_fragments",
+     "misnumber_fragments"});
 
 void require_role(const TableReader& table, const FaultConfig& fault, Role role) {
   if (fault.target.kind == NodeSelector::Kind::kRack || fault.target.role == role) return;
@@ -64,6 +65,9 @@ void read_action_keys(TableReader& table, FaultConfig& fault, const ClusterConfi
       break;
     case FaultAction::kRestart:
       table.read_enum("disk", fault.disk, {"intact", "old", "empty"});
+      break;
+    case FaultAction::kTerminate:
+      require_role(table, fault, Role::kReadout);
       break;
     case FaultAction::kDrain:
       require_role(table, fault, Role::kFilter);

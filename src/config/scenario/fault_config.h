@@ -8,6 +8,7 @@ namespace talvik {
 enum class FaultAction : uint8_t {
   kKill,
   kRestart,
+  kTerminate,
   kPause,
   kJoin,
   kDrain,

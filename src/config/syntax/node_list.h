@@ -9,6 +9,18 @@ inline std::string format_all_nodes(Role role, const IndexList& indices) {
   return std::string(get_role_name(role)) + ":" + format_index_list(indices);
 }
 
+/// Returns a text such as "readout:3,7-9 filter:0" for sorted `nodes`.
+inline std::string format_node_selectors(const std::vector<NodeId>& nodes) {
+  std::string text;
+  for (auto node = nodes.begin(); node != nodes.end();) {
+    const Role role = node->role;
+    IndexList indices;
+    for (; node != nodes.end() && node->role == role; ++node) indices.push_back(node->index);
+    text += (text.empty() ? "" : " ") + format_all_nodes(role, indices);
+  }
+  return text;
+}
+
 /// Returns a text such as "readout:3,7-9 and 40 more", for a message of bounded length.
 inline std::string format_nodes(Role role, IndexList indices) {
   constexpr size_t kMaxRangeCount = 16;

@@ -54,8 +54,7 @@ NodeSelector parse_node_selector(std::string_view text) {
   const std::optional<Role> role = parse_role(prefix);
   if (!role) {
     throw InputError(
-        "expected trigger, readout, manager, filter, storage, etcd, aggregator or rack, like "
-        "readout:0-7");
+        "expected trigger, readout, manager, filter, storage, etcd or rack, like readout:0-7");
   }
   const auto* name = std::ranges::find(kKindNames, suffix, &KindName::first);
   if (name == kKindNames.end()) return {Kind::kIndices, *role, parse_index_list(suffix)};

@@ -5,6 +5,15 @@
 #include "config/sections.h"
 
 namespace talvik {
+namespace {
+
+constexpr const char* kAggregatorUpgradeStep =
+    "aggregators no longer exist; remove cluster.aggregators and every aggregator from the file. "
+    "To keep the ports of the nodes that followed one in a [[host]], move them to a second "
+    "[[host]] "
+    "with the same address, and set its base_port to the first of their ports";
+
+}  // namespace
 
 std::string parse_name(std::string_view text) {
   const auto is_allowed = [](unsigned char character) {
@@ -18,10 +27,10 @@ std::string parse_name(std::string_view text) {
 
 NodeSelector parse_cluster_selector(std::string_view text, const ClusterConfig& cluster) {
   NodeSelector selector = parse_node_selector(text);
+  if (selector.role == kFormerAggregatorRole) throw InputError(kAggregatorUpgradeStep);
   const uint16_t count = selector.kind == NodeSelector::Kind::kRack
                              ? cluster.racks
                              : get_node_count(cluster, selector.role);
-  if (count == 0) throw InputError("the cluster has no such node, because cluster.aggregators=0");
   if (!selector.indices.empty() && selector.indices.back() >= count) {
     throw InputError(fmt::format("the highest index in this cluster is {}", count - 1));
   }
@@ -45,12 +54,13 @@ std::vector<uint16_t> list_ports(const NodeConfig& node) {
 void read_cluster(TableReader& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
   table.read_integer("readouts", cluster.readouts, 1, kMaxReadouts);
+  table.read_integer("sources_per_process", cluster.sources_per_process, 1, kMaxSourcesPerProcess);
   table.read_integer("filters", cluster.filters, 1, kMaxFilters);
   table.read_integer("storage_nodes", cluster.storage_nodes, 2, 256);
   table.read_integer("managers", cluster.managers, 1, 9);
   table.read_integer("etcd_members", cluster.etcd_members, 1, 9);
-  if (cluster.filters >= kLargeFarmFilters) cluster.aggregators = kLargeFarmAggregators;
-  table.read_integer("aggregators", cluster.aggregators, 0, cluster.filters);
+  if (table.contains("aggregators") && !table.is_recorded())
+    table.fail("aggregators", kAggregatorUpgradeStep);
   table.read_integer("racks", cluster.racks, 1, 256);
   table.read_value("name", cluster.name, parse_name);
   table.read_path("data_directory", cluster.data_directory);

@@ -9,21 +9,19 @@
 namespace talvik {
 
 inline constexpr uint16_t kMaxReadouts = 4096;
+inline constexpr uint16_t kMaxSourcesPerProcess = 256;
 inline constexpr uint16_t kMaxFilters = 8192;
-/// A farm of at least kLargeFarmFilters has kLargeFarmAggregators by default.
-inline constexpr uint16_t kLargeFarmFilters = 1000;
-inline constexpr uint16_t kLargeFarmAggregators = 20;
 
 struct ClusterConfig {
-  uint16_t readouts = 8;
+  uint16_t readouts = 8;  ///< One for each source.
+  /// Several sources in one process share their responses, which saves CPU time. It is 1 because
+  /// one crash then loses them all. Raise it on a host with many sources. See
+  /// journal/sources-per-process.md.
+  uint16_t sources_per_process = 1;
   uint16_t filters = 2;
   uint16_t storage_nodes = 2;
   uint16_t managers = 3;
   uint16_t etcd_members = 3;
-  /// Each merges the messages between the manager and a group of filters, so that the manager has
-  /// at most 500 a second per group. They add up to 8 ms to a round trip, so only a large farm has
-  /// them by default (journal/aggregators.md).
-  uint16_t aggregators = 0;
   /// Readouts and filters fill the racks in consecutive ranges; other roles go round-robin.
   uint16_t racks = 1;
   std::string name = "talvik";  ///< Nodes refuse peers of a cluster with another name.
@@ -31,17 +29,6 @@ struct ClusterConfig {
   uint16_t base_port = 21000;                                ///< The default of every host.
   std::string secret;  ///< Not a key: the contents of `security.secret_file`.
 };
-
-/// The aggregators take ranges of this many consecutive filters in turn. In a large farm it is
-/// constant, so adding filters changes no other filter's aggregator.
-inline int get_aggregator_range_size(const ClusterConfig& cluster) {
-  return std::min(cluster.filters / cluster.aggregators, 25);
-}
-
-inline NodeId get_aggregator(const ClusterConfig& cluster, uint16_t filter) {
-  return {Role::kAggregator,
-          static_cast<uint16_t>(filter / get_aggregator_range_size(cluster) % cluster.aggregators)};
-}
 
 /// A non-loopback address requires all three paths.
 struct SecurityConfig {
@@ -81,20 +68,23 @@ struct LargeFragments {
   uint32_t max_count = 0;       ///< Of those that a readout holds at a time.
 };
 
-/// The resolved settings of one process.
+/// The resolved settings of one node.
 struct NodeConfig {
   Endpoint endpoint;       ///< The node protocol; the client port for etcd. Filters have port 0.
   uint16_t http_port = 0;  ///< Manager, storage and trigger.
   uint16_t peer_port = 0;  ///< etcd.
   uint16_t supervisor_port = 0;          ///< etcd.
   std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
+  SourceId first_source = 0;             ///< Readout: the lowest one of its process.
   uint32_t max_payload_size = 0;         ///< Readout.
   LargeFragments large_fragments;        ///< Readout.
   uint64_t buffer_size = 0;              ///< Readout.
   /// Readout: the end of the buffer, which backs credit. Only oversize fragments allocate it.
   uint64_t reserve_size = 0;
+  uint64_t extension_size = 0;  ///< Readout: beyond `buffer_size`, and allocated only in an outage.
   uint64_t max_held_events =
-      UINT32_MAX;  ///< Readout: keeps mean-size fragments out of the reserve.
+      UINT32_MAX;      ///< Readout: keeps mean-size fragments out of the reserve.
+  uint32_t slots = 0;  ///< Filter.
   uint16_t rack = 0;
   /// Storage: the two copies of a batch are never on nodes with the same non-zero value.
   uint16_t failure_domain = 0;

@@ -15,6 +15,8 @@ constexpr uint64_t kMinDerivedBufferSize = 4 << 20;
 constexpr uint64_t kMinDerivedBufferFragments = 64;
 constexpr uint64_t kMinBufferFragments = 4;
 constexpr double kMaxDerivedBufferSize = 0x1p40;
+/// The mappings of all sources of a process must fit its address space.
+constexpr double kMaxExtensionSize = 0x1p38;
 /// FragmentLocation addresses event memory in 2^32 words of 8 bytes.
 constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 /// Covers the location tables and the alignment of a filter's blocks.
@@ -42,6 +44,21 @@ void add_room_for_large_fragments(NodeConfig& readout) {
   readout.reserve_size += readout.buffer_size - usable_size;
 }
 
+double get_mean_fragment_size(const Config& config, SourceId source) {
+  const auto payload_size = static_cast<size_t>(get_mean_payload_size(config, source));
+  return static_cast<double>(get_fragment_size(payload_size));
+}
+
+/// A `buffer_size` bounds the memory of its readout, unless `outage_time` `is_explicit` too.
+void derive_extension_sizes(Config& config, bool is_explicit) {
+  const double event_count = to_seconds(config.readout.outage_time) * config.load.rate;
+  for (auto& [node, settings] : config.nodes) {
+    if (node.role != Role::kReadout || (settings.buffer_size != 0 && !is_explicit)) continue;
+    settings.extension_size = static_cast<uint64_t>(
+        std::min(event_count * get_mean_fragment_size(config, node.index), kMaxExtensionSize));
+  }
+}
+
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config, uint64_t min_size) {
   const double event_count = to_seconds(config.readout.buffer_time) * config.load.rate;
@@ -49,9 +66,7 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
   double total_size = 0;
   for (auto& [node, settings] : config.nodes) {
     if (node.role != Role::kReadout || settings.buffer_size != 0) continue;
-    const double payload_size = get_mean_payload_size(config, node.index);
-    const auto fragment_size = get_fragment_size(static_cast<size_t>(payload_size));
-    demands.emplace_back(&settings, event_count * static_cast<double>(fragment_size));
+    demands.emplace_back(&settings, event_count * get_mean_fragment_size(config, node.index));
     total_size += kReserveFactor * demands.back().second;
   }
   const auto limit = static_cast<double>(config.readout.total_buffer_limit.value_or(UINT64_MAX));
@@ -93,6 +108,7 @@ void read_readout(TableReader& table, Config& config) {
   ReadoutConfig& readout = config.readout;
   table.read_duration("buffer_time", readout.buffer_time, 1ms, 1h);
   table.read_size("buffer_size", readout.buffer_size, 1);
+  table.read_duration("outage_time", readout.outage_time, 0s, 10min);
   table.read_size("total_buffer_limit", readout.total_buffer_limit, 1);
   table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
   table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
@@ -103,6 +119,7 @@ void read_readout(TableReader& table, Config& config) {
     check_buffer_size(table, *readout.buffer_size, settings);
     settings.buffer_size = *readout.buffer_size;
   }
+  derive_extension_sizes(config, table.contains("outage_time"));
   derive_buffer_sizes(config, table.contains("buffer_time") ? 0 : kMinDerivedBufferSize);
 }
 

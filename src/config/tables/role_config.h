@@ -18,6 +18,7 @@ struct ReadoutConfig {
   /// silent for about a third of this time without dead time (journal/failure-costs.md).
   Duration buffer_time = 2s;
   std::optional<uint64_t> buffer_size;  ///< Replaces `buffer_time`. See NodeConfig::buffer_size.
+  Duration outage_time = 30s;           ///< See NodeConfig::extension_size.
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;
   Duration gap_timeout = 100ms;    ///< A fragment is lost this long after a later one has arrived.
@@ -35,7 +36,7 @@ struct ManagerConfig {
   std::optional<Duration> auto_mask_after;
   bool auto_resync = true;
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
-  Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
+  Duration commit_interval = 3ms;     ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< A filter whose report is this late is silent.
   Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
   uint32_t block_events = 0;          ///< A fixed block size; 0 means adaptive.

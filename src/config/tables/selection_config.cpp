@@ -22,6 +22,29 @@ void read_trigger_path(TableReader& table, std::vector<MenuPath>& paths) {
   paths.push_back(std::move(path));
 }
 
+std::string parse_product_pattern(std::string_view text) {
+  std::string name(text);
+  std::ranges::replace_if(
+      name, [](char character) { return character == '*' || character == '?'; }, '_');
+  if (is_valid_product_name(name)) return std::string(text);
+  throw InputError(fmt::format(
+      "\"{}\" matches no product: a pattern has 1 to {} letters, digits, '_', '-', '.', "
+      "'*' and '?', and does not start with '.'",
+      text, kMaxProductNameSize));
+}
+
+uint8_t parse_compression(std::string_view text) {
+  constexpr uint8_t kDefaultZstdLevel = 1;
+  constexpr uint8_t kMaxZstdLevel = 19;
+  if (text == "none") return 0;
+  if (text == "zstd") return kDefaultZstdLevel;
+  for (uint8_t level = 1; level <= kMaxZstdLevel; ++level) {
+    if (text == fmt::format("zstd:{}", level)) return level;
+  }
+  throw InputError(fmt::format(
+      R"(must be "none", "zstd", or "zstd:LEVEL" with a level from 1 to {})", kMaxZstdLevel));
+}
+
 void read_stream(TableReader& table, Config& config) {
   SelectionConfig& selection = config.selection;
   MenuStream stream;
@@ -32,9 +55,21 @@ void read_stream(TableReader& table, Config& config) {
     if (indices.empty() || indices.back() < config.cluster.readouts) return indices;
     throw InputError(fmt::format("must be below cluster.readouts = {}", config.cluster.readouts));
   });
-  if (stream.sources &&
-      (stream.name == "incomplete" || stream.name == "errors" || stream.name == "untagged")) {
-    table.fail("sources", "this stream always keeps whole events");
+  if (table.contains("products"))
+    table.read_list("products", stream.products.emplace(), parse_product_pattern);
+  table.read_enum("reduce", stream.is_reduced, {"transfer", "filter"});
+  table.read_value("compression", stream.zstd_level, parse_compression);
+  const bool is_builtin =
+      stream.name == "incomplete" || stream.name == "errors" || stream.name == "untagged";
+  if (is_builtin) {
+    for (const char* key : {"sources", "products"}) {
+      if (table.contains(key)) table.fail(key, "this stream always keeps whole events");
+    }
+  }
+  if (stream.is_reduced && !stream.sources) {
+    table.fail("reduce",
+               "\"filter\" needs the key sources, such as \"none\" or \"0-15\", because the "
+               "other sources are never stored");
   }
   if (std::ranges::count(selection.streams, stream.name, &MenuStream::name) != 0) {
     table.fail("name", "an earlier stream has this name");
@@ -42,25 +77,25 @@ void read_stream(TableReader& table, Config& config) {
   const auto has_stream = [&](const MenuPath& path) {
     return std::ranges::count(path.streams, stream.name) > 0;
   };
-  if (std::ranges::none_of(selection.paths, has_stream)) {
+  if (!is_builtin && std::ranges::none_of(selection.paths, has_stream)) {
     table.fail("name", "no [[selection.path]] lists this stream");
   }
   selection.streams.push_back(std::move(stream));
 }
 
 void read_workers(TableReader& table, SelectionConfig& selection) {
-  table.read_integer("slots", selection.slots, 1, 1024);
+  table.read_integer("slots", selection.slots, 1, kMaxSlots);
   table.read_duration("timeout", selection.timeout, 1ms);
   table.read_duration("create_timeout", selection.create_timeout, 1ms);
   table.read_duration("conditions_timeout", selection.conditions_timeout, 1ms);
   table.read_enum("worker_start", selection.worker_start, {"auto", "fork", "spawn"});
-  table.read_integer("worker_threads", selection.worker_threads, 1, 1024);
+  table.read_integer("worker_threads", selection.worker_threads, 1, kMaxSlots);
   table.read_integer("spare_workers", selection.spare_workers, 0, 1024);
   table.read_list("unchecked_libraries", selection.unchecked_libraries,
                   [](std::string_view text) { return std::string(text); });
   table.read_boolean("exclusive", selection.exclusive);
   if (selection.exclusive &&
-      (selection.worker_threads != selection.slots || selection.spare_workers > 0)) {
+      (selection.worker_threads != selection.slots || selection.spare_workers != 0U)) {
     table.fail("exclusive",
                "needs selection.worker_threads = selection.slots and selection.spare_workers = 0");
   }

@@ -22,15 +22,22 @@ inline constexpr std::array kWorkerKeys{
     "slots",          "timeout",       "create_timeout", "conditions_timeout", "worker_start",
     "worker_threads", "spare_workers", "exclusive",      "unchecked_libraries"};
 
+inline constexpr uint32_t kMaxSlots = 8192;
+
 struct SelectionConfig {
   std::filesystem::path plugin;   ///< Empty means the built-in selection.
   std::string parameters = "{}";  ///< [selection.parameters] as a JSON object.
-  uint32_t slots = 1;
+  uint32_t slots = 1;             ///< The default of NodeConfig::slots.
   Duration timeout = 1s;
   WorkerStart worker_start = WorkerStart::kAuto;
   uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
-  uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
-  bool exclusive = false;  ///< Between runs, the old worker ends before that of a new menu starts.
+  /// With kSpawn: the initialized workers that wait for a failure. The default depends on the
+  /// plug-in.
+  std::optional<uint32_t> spare_workers;
+  /// Between runs, ends the old worker before that of a new menu starts, so that the new one can
+  /// open a device that admits one process. It is off because a refused menu then costs the
+  /// running worker. Set it only for such a device. See journal/menu-by-command.md.
+  bool exclusive = false;
   Duration create_timeout = 120s;
   Duration conditions_timeout = 10s;  ///< For one call of `load_conditions`.
   /// Shell patterns of the file names of dependencies that may differ between filters.

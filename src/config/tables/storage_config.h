@@ -19,8 +19,8 @@ struct StorageConfig {
   Duration segment_idle_time = 2s;    ///< after this long without a write,
   Duration segment_max_age = 30s;     ///< or at this age.
 
-  uint64_t max_unsynced_size = 16 << 20;  ///< The most that is written between two syncs.
-  uint64_t max_write_size = 4 << 20;      ///< The most in one system call.
+  uint64_t max_unsynced_size = 16 << 20;  ///< The most that is written and not synced.
+  uint64_t max_write_size = 4 << 20;      ///< The most in all running system calls.
   /// Buffered writes took three times the CPU time for at most half the bandwidth, but leave new
   /// files in the page cache for a reader on the same host (journal/storage-write-path.md).
   bool direct_io = true;

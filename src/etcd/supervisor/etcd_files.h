@@ -14,6 +14,7 @@ struct MemberContents {
   uint64_t term = 0;
   uint64_t index = 0;
   KeyValueMap keys;
+  uint64_t commit_index = 0;  ///< The highest that the write-ahead log records.
 };
 
 /// Returns the keys and the applied index in etcd's bbolt `database`; the file holds no term.

@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 #include <csignal>
 
 #include "base/paths.h"
+#include "base/program.h"
 #include "base/system.h"
 #include "etcd/credentials.h"
 #include "transport/local_address.h"
@@ -26,9 +26,8 @@ constexpr int kElectionBackoffShift = 2;
 /// A value takes at most about this multiple of its size in etcd's database.
 constexpr uint64_t kDatabaseSizeFactor = 2;
 constexpr int kExecFailureStatus = 127;
-constexpr size_t kMaxVersionOutputSize = 4096;
 
-/// docs/outcome-log.md gives the reason for each.
+/// docs/internals/outcome-log.md gives the reason for each.
 constexpr std::array kFixedFlags{
     "--pre-vote=true",
     "--strict-reconfig-check=false",
@@ -82,40 +81,6 @@ std::vector<std::string> build_environment() {
   return variables;
 }
 
-std::vector<char*> create_pointer_array(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(),
-                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
-  return pointers;
-}
-
-/// Returns the first bytes that `path --version` prints.
-std::string read_version_output(const std::string& path) {
-  std::array<int, 2> pipe_ends{};
-  check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC) == 0, "pipe2");
-  FileDescriptor read_end(pipe_ends[0]);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDERR_FILENO);
-  const std::vector<std::string> arguments = {path, "--version"};
-  const std::vector<std::string> variables = build_environment();
-  pid_t child = 0;
-  const int error =
-      posix_spawn(&child, path.c_str(), &actions, nullptr, create_pointer_array(arguments).data(),
-                  create_pointer_array(variables).data());
-  posix_spawn_file_actions_destroy(&actions);
-  close(pipe_ends[1]);
-  if (error != 0) return std::generic_category().message(error);
-  std::string output(kMaxVersionOutputSize, '\0');
-  size_t size = 0;
-  for (ssize_t count = 0; (count = read(read_end.get(), &output[size], output.size() - size)) > 0;)
-    size += count;
-  read_end = FileDescriptor();
-  waitpid(child, nullptr, 0);
-  return output.substr(0, size);
-}
-
 }  // namespace
 
 EtcdProgram find_etcd_program(const std::string& program) {
@@ -124,7 +89,8 @@ EtcdProgram find_etcd_program(const std::string& program) {
     throw InputError(fmt::format(
         "etcd.program=\"{}\" is not an executable file; install the package etcd-server", program));
   }
-  return {*path, parse_etcd_version(*path, read_version_output(*path))};
+  return {*path,
+          parse_etcd_version(*path, run_program({*path, "--version"}, build_environment()).output)};
 }
 
 EtcdCommand::EtcdCommand(const EtcdSettings& settings, size_t index)

@@ -70,13 +70,14 @@ struct Incarnation {
 
 class Supervisor {
  public:
-  Supervisor(const EtcdSettings& settings, size_t index, MemberDisk disk)
+  Supervisor(const EtcdSettings& settings, size_t index, MemberDisk disk,
+             RestartResponder& responder)
       : disk_(std::move(disk)),
         settings_(settings),
         cluster_name_(settings.cluster_name),
         index_(index),
         command_(settings, index),
-        exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor),
+        exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor), responder,
                   [this] { return is_interrupted(); }),
         admin_(settings, [this] { return is_interrupted(); }) {
     command_.check_ports();
@@ -85,7 +86,7 @@ class Supervisor {
 
   bool run(const std::function<bool()>& has_other_disk) {
     store_ ? stop_etcd(0) : refuse_disk(describe_unformatted_disk(disk_.format_command));
-    while (!stop_requested) {
+    while (!is_stopping()) {
       if (!status_.disk_refusal.empty()) {
         if (has_other_disk()) return true;
       } else if (!incarnation_) {
@@ -105,8 +106,9 @@ class Supervisor {
   }
 
  private:
+  bool is_stopping() const { return stop_requested || exchange_.has_accepted_restart(); }
   bool is_interrupted() const {
-    return stop_requested || (incarnation_ && incarnation_->process->has_exited());
+    return is_stopping() || (incarnation_ && incarnation_->process->has_exited());
   }
 
   void sleep_for(Duration duration) const {
@@ -138,6 +140,8 @@ class Supervisor {
                    !have_same_origin(get_disk_record(*disks, index_).disk_id, disk_.id);
     status_ = {.nonce = draw_system_random() | 1,
                .position = log.position,
+               .last_entry = log.last_entry,
+               .last_commit = log.last_commit,
                .ledger_id = get_head(log.keys).ledger_id,
                .log_size_bytes = log.get_size_bytes(),
                .highest_generation = log.highest_generation,
@@ -480,9 +484,11 @@ class Supervisor {
 }  // namespace
 
 bool run_etcd_supervisor(const EtcdSettings& settings, uint16_t index, const MemberDisk& disk,
-                         const std::function<bool()>& has_other_disk) {
+                         RestartResponder& responder, const std::function<bool()>& has_other_disk) {
   install_signal_handlers();
-  return Supervisor(settings, index, disk).run(has_other_disk);
+  const bool is_disk_replaced = Supervisor(settings, index, disk, responder).run(has_other_disk);
+  if (stop_requested) responder.refuse_restarts();
+  return is_disk_replaced;
 }
 
 }  // namespace talvik

@@ -57,6 +57,10 @@ class LogSuffix {
     if (record.type() == etcd::WalRecord::ENTRY && entry.ParseFromString(record.data())) {
       add_entry(std::move(entry));
     }
+    etcd::RaftState state;
+    if (record.type() == etcd::WalRecord::STATE && state.ParseFromString(record.data())) {
+      contents_.commit_index = std::max(contents_.commit_index, state.commit_index());
+    }
     etcd::WalSnapshot snapshot;
     if (record.type() == etcd::WalRecord::SNAPSHOT && snapshot.ParseFromString(record.data())) {
       add_snapshot(snapshot);

@@ -148,6 +148,8 @@ StoredLog MemberStore::read_log() const {
       log.damaged |= caught_up;
       continue;
     }
+    log.last_entry = std::max(log.last_entry, {generation, contents->index});
+    log.last_commit = std::max(log.last_commit, {generation, contents->commit_index});
     merge_disk_tables(log.disks,
                       find_value<DiskTable>(contents->keys, kDisksKey).value_or(DiskTable{}));
     if (const LogPosition position = get_position(generation, *contents); position > log.position) {

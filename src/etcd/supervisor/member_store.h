@@ -15,6 +15,8 @@ inline constexpr uint64_t kRestoredGeneration = 1;
 struct StoredLog {
   LogPosition position;
   KeyValueMap keys;
+  RaftIndex last_entry;  ///< See SupervisorStatus.
+  RaftIndex last_commit;
   uint64_t restoration_sequence = 0;
   uint64_t highest_generation = 0;
   DiskTable disks;  ///< The latest records in all its logs.

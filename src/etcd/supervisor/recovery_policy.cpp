@@ -50,17 +50,33 @@ DiskTable find_latest_disks(const ClusterView& view) {
   return disks;
 }
 
+/// True if `member` lacks a committed entry that no majority holds. Raft commits an entry only once
+/// a majority has synced it, so then a directory is not the one in which its member last voted. A
+/// member that has moved to another directory always leaves such an entry: that of its rejoin.
+bool lacks_commit_without_majority(const ClusterView& view, size_t member) {
+  RaftIndex last_commit;
+  for (const OptionalStatus& status : view)
+    last_commit = std::max(last_commit, status->last_commit);
+  const auto has_commit = [&](const OptionalStatus& status) {
+    return status->last_entry >= last_commit;
+  };
+  return !has_commit(view[member]) &&
+         2 * std::ranges::count_if(view, has_commit) <= std::ssize(view);
+}
+
 /// Returns why the directory of a stopped member may not be the one in which it last voted.
-std::string find_disk_defect(const SupervisorStatus& status, const DiskRecord& record,
+std::string find_disk_defect(const ClusterView& view, size_t member, const DiskRecord& record,
                              const SupervisorStatus& seed) {
+  const SupervisorStatus& status = *view[member];
   if (status.has_damaged_disk_table) {
     return "its file `disks` is damaged; check that no other member runs on a replaced disk, "
            "delete that file, and restart the node";
   }
   // An earlier release may have left an old log in a mount point.
-  const bool is_outdated = status.disk.is_adopted && record.disk_id == 0 &&
-                           (status.position.generation != seed.position.generation ||
-                            status.ledger_id != seed.ledger_id);
+  const bool is_outdated =
+      status.disk.is_adopted && record.disk_id == 0 &&
+      (status.position.generation != seed.position.generation ||
+       status.ledger_id != seed.ledger_id || lacks_commit_without_majority(view, member));
   return is_outdated || !status.disk.may_follow(record)
              ? describe_replaced_disk(status.disk.format_command)
              : "";
@@ -110,7 +126,7 @@ std::optional<std::string> find_cold_start_refusal(const ClusterView& view) {
   for (size_t member = 0; member < view.size(); ++member) {
     if (!view[member]) continue;
     const std::string reason =
-        are_all_stopped ? find_disk_defect(*view[member], disks[member], *view[seed_member])
+        are_all_stopped ? find_disk_defect(view, member, disks[member], *view[seed_member])
                         : view[member]->disk_refusal;
     if (!reason.empty()) reasons.push_back(fmt::format("etcd:{}: {}", member, reason));
   }

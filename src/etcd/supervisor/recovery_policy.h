@@ -4,7 +4,7 @@
 // votes. A new generation accepts writes only after every supervisor has adopted its plan, which
 // proves that all were stopped, with the reported positions, when the seed member made it. A member
 // takes part only with the disk that the members have recorded for it, or with a new one. Stopping
-// etcd is always safe, so timeouts affect only availability. See docs/outcome-log.md.
+// etcd is always safe, so timeouts affect only availability. See docs/internals/outcome-log.md.
 #pragma once
 
 #include <compare>
@@ -33,6 +33,14 @@ struct LogPosition {
   }
 };
 
+/// An entry of the Raft log of one generation. Unlike LogPosition, it counts membership changes.
+struct RaftIndex {
+  uint64_t generation = 0;
+  uint64_t index = 0;
+  TALVIK_FIELDS(generation, index)
+  auto operator<=>(const RaftIndex&) const = default;
+};
+
 /// Defines one generation: an etcd cluster from its formation to the next cold start.
 struct GenerationPlan {
   uint64_t generation = 0;
@@ -55,6 +63,8 @@ struct SupervisorStatus {
   // While etcd is stopped:
   uint64_t nonce = 0;  ///< Random, and new at each stop. 0 until `position` is known.
   LogPosition position;
+  RaftIndex last_entry;               ///< The latest in its member directories.
+  RaftIndex last_commit;              ///< The latest that they record as committed.
   uint64_t ledger_id = 0;             ///< Of the log at `position`.
   uint64_t log_size_bytes = 0;        ///< Of its keys and values.
   uint64_t highest_generation = 0;    ///< Of its member directories, also those without a log.
@@ -75,9 +85,10 @@ struct SupervisorStatus {
   bool has_quorum = false;  ///< The last linearizable read of the head succeeded.
   bool is_leader = false;   ///< Known only if `timeout_level` is above 0.
 
-  TALVIK_FIELDS(fingerprint, disk_refusal, nonce, position, ledger_id, log_size_bytes,
-                highest_generation, restoration_sequence, damaged, timeout_level, disk, disks,
-                has_damaged_disk_table, plan, started, voter, seeded, has_quorum, is_leader)
+  TALVIK_FIELDS(fingerprint, disk_refusal, nonce, position, last_entry, last_commit, ledger_id,
+                log_size_bytes, highest_generation, restoration_sequence, damaged, timeout_level,
+                disk, disks, has_damaged_disk_table, plan, started, voter, seeded, has_quorum,
+                is_leader)
 };
 
 /// By member, this one included; `std::nullopt` if the supervisor did not answer.

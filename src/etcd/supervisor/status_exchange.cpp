@@ -33,14 +33,15 @@ ClusterView fetch_supervisor_statuses(RpcClient& client, const EtcdSettings& set
 }
 
 StatusExchange::StatusExchange(const EtcdSettings& settings, size_t index,
-                               const std::string& listen_address,
+                               const std::string& listen_address, RestartResponder& responder,
                                std::function<bool()> is_interrupted)
     : index_(index),
       timeout_(settings.request_timeout),
       fingerprint_(compute_fingerprint(settings)),
       status_{.fingerprint = fingerprint_},
+      responder_(responder),
       server_(listen_address, find_tls_files(settings, TlsIdentity::kMember),
-              [this] { return encode_status(); }),
+              std::bind_front(&StatusExchange::answer_call, this)),
       client_(list_member_addresses(settings, EtcdPort::kSupervisor),
               find_tls_files(settings, TlsIdentity::kMember), std::move(is_interrupted)) {}
 
@@ -69,6 +70,18 @@ ClusterView StatusExchange::fetch_view() {
         result.response ? "its version, cluster.name or etcd addresses differ" : result.error);
   }
   return view;
+}
+
+std::string StatusExchange::answer_call(std::string_view method, std::string_view body) {
+  if (method == kGetStatusMethod) return encode_status();
+  const auto request = decode<RestartRequest>(view_text(body));
+  if (method != kRestartMethod || !request) return {};
+  RestartReport report = responder_.answer_request(*request);
+  has_accepted_restart_ = responder_.get_accepted_id() != 0;
+  const std::lock_guard lock(mutex_);
+  report.is_ready = status_.voter && status_.has_quorum;
+  const Bytes encoded = encode(report);
+  return {encoded.begin(), encoded.end()};
 }
 
 std::string StatusExchange::encode_status() {

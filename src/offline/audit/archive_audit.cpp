@@ -33,6 +33,12 @@ ArchiveAudit::ArchiveAudit(const DataSource& source, LedgerFileRange files)
 
 void ArchiveAudit::check_archives(const LedgerSummary& ledger, Findings& findings) {
   for (const auto& [node, manifest] : manifests_) {
+    // StorageAudit reports each batch that the ledger still places on such a node.
+    if (!is_reachable(node) && ledger.get_storage_node(node).down &&
+        source_.retired_nodes.contains({Role::kStorage, node})) {
+      skipped_nodes_.insert(node);
+      continue;
+    }
     const std::string name = format_node_id({Role::kStorage, node});
     ErrorList& errors = ledger.get_storage_node(node).down ? findings.warnings : findings.errors;
     errors.add_errors(name, manifest.errors);
@@ -41,7 +47,7 @@ void ArchiveAudit::check_archives(const LedgerSummary& ledger, Findings& finding
     if (!is_in_reference(end)) {
       findings.errors.add_error("the ledger archives of {} and storage:{} differ at sequence={}",
                                 name, reference_node_, end.sequence);
-      diverged_nodes_.insert(node);
+      skipped_nodes_.insert(node);
     } else if (manifest.errors.count == 0 && !has_intact_tail(node)) {
       errors.add_error("{}: the ledger archive is damaged after sequence={}", name, end.sequence);
     }
@@ -55,7 +61,7 @@ void ArchiveAudit::check_archives(const LedgerSummary& ledger, Findings& finding
 void ArchiveAudit::check_run(const RunIndex& run, Findings& findings) const {
   size_t complete_count = 0;
   for (const auto& [node, manifest] : manifests_) {
-    if (diverged_nodes_.contains(node)) continue;
+    if (skipped_nodes_.contains(node)) continue;
     const uint64_t sequence = manifest.index.position.sequence;
     if (sequence >= run.last_sequence) {
       ++complete_count;
@@ -118,7 +124,8 @@ bool ArchiveAudit::has_intact_tail(uint16_t node) const {
 void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
                           const TriggerIndex& index, Findings& findings) {
   for (uint32_t block = 0; block < index.count_blocks(); ++block) {
-    if (index.try_read_file(*source.trigger, block).is_whole) continue;
+    const TriggerFile trigger_file = index.try_read_file(*source.trigger, block);
+    if (trigger_file.is_whole) continue;
     std::vector<uint16_t> damaged_nodes;
     size_t intact_count = 0;
     for (const auto& [node, node_files] : source.storage_nodes) {
@@ -130,7 +137,14 @@ void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
         damaged_nodes.push_back(node);
       }
     }
-    if (intact_count != 1) continue;  // The reader of the run reports a lost file.
+    if (intact_count == 0) continue;  // The reader of the run reports a lost file.
+    if (trigger_file.contents) {
+      findings.warnings.add_error(
+          "trigger:0: its file of the trigger record {} is damaged; a storage node has an intact "
+          "copy",
+          get_trigger_record_path(index.run, block));
+    }
+    if (intact_count > 1) continue;
     for (const uint16_t node : damaged_nodes) {
       findings.warnings.add_error(
           "storage:{}: its copy of the trigger record {} is damaged, and one intact copy is left; "

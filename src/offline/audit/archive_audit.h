@@ -54,15 +54,16 @@ class ArchiveAudit {
   LedgerFileRange files_;
   std::map<uint16_t, ArchiveManifest> manifests_;
   std::set<uint16_t> unreachable_nodes_;
-  std::set<uint16_t> diverged_nodes_;
+  std::set<uint16_t> skipped_nodes_;  // Their archives diverge, or they have retired and stopped.
   uint16_t reference_node_ = 0;
 };
 
 /// Checks that no node holds a run after the last one of `ledger`.
 void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, Findings& findings);
 
-/// Warns of the damaged copies of each file of `run` that the trigger no longer has, if one intact
-/// copy is left on the storage nodes that are up.
+/// Warns of each damaged file of `index.run` on the trigger's disk that a storage node has intact.
+/// If the trigger has no intact file and the storage nodes that are up have only one, it also warns
+/// of their damaged copies.
 void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger,
                           const TriggerIndex& index, Findings& findings);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/time_accounting.h"
+#include "ledger/restoration.h"
 #include "offline/reader/trigger_paths.h"
 #include "offline/scan/parallel.h"
 
@@ -49,6 +51,23 @@ void report_uncertain_counts(const RunIndex& run, ErrorList& warnings) {
   }
 }
 
+void report_unmeasured_time(const RunIndex& run, ErrorList& warnings) {
+  const auto block_count = std::ranges::count_if(run.luminosity_blocks, has_unmeasured_time,
+                                                 &LuminositySummary::interval);
+  if (block_count == 0) return;
+  warnings.add_error("run={}: {} luminosity blocks have time that no continuous clock measured",
+                     run.start.run, block_count);
+}
+
+void report_restoration(const RunIndex& run, ErrorList& warnings) {
+  if (std::ranges::count(run.actions, kRestorationCommand, &OperatorAction::command) == 0) return;
+  warnings.add_error(
+      "run={}: `restore-log` rebuilt the outcome log during or after this run, without the commits "
+      "that no storage node had archived; the storage nodes keep the stored events of those "
+      "commits in {}/",
+      run.start.run, kUnrecordedDirectory);
+}
+
 }  // namespace
 
 OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected_sample_size,
@@ -59,6 +78,8 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
       scope_(find_recomputation_scope(config_, run)) {
   for (const SourceOutage& outage : run.outages) outages_.emplace(outage.source, outage);
   report_uncertain_counts(run, findings.warnings);
+  report_unmeasured_time(run, findings.warnings);
+  report_restoration(run, findings.warnings);
   if (scope_.has_other_version) {
     findings.warnings.add_error(
         "run={} used another version of a built-in plug-in, whose output is not recomputed",
@@ -95,12 +116,13 @@ void OutcomeAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
   luminosity_.add_outcome(outcome);
   if (sample_stride_ == 0) return;
   for_each_event(outcome, [&](uint32_t index, const KeptEvent* kept) {
-    if (kept != nullptr || rejections_until_sample_-- > 0) return;
+    if (get_outcome_kind(kept) != OutcomeKind::kRejected || rejections_until_sample_-- > 0) return;
     rejections_until_sample_ = sample_stride_ - 1;
     if (times[index].accuracy != TriggerTime::kExact) return;
     rejections_.push_back(
         {{outcome.first_event + index, times[index].time.count(), outcome.run, times[index].type},
-         list_sources(block.get_missing_ranges(index))});
+         list_sources(block.get_missing_ranges(index)),
+         kept != nullptr ? kept->paths : 0});
   });
   if (rejections_.size() >= kMaxBufferedRejections) check_rejections();
 }
@@ -167,7 +189,7 @@ void OutcomeAudit::check_rejections() {
   for (size_t index = 0; index < verdicts.size(); ++index) {
     const uint64_t paths = apply_run_prescales(get_path_mask(verdicts[index].fired_paths), menus,
                                                run_.start.run, rejections_[index].trigger.event);
-    if (paths == 0 && !verdicts[index].error) continue;
+    if (paths == rejections_[index].paths && !verdicts[index].error) continue;
     findings_.errors.add_error(
         "run={} event={}: rejected, but the recomputed verdict is paths={} error={}",
         run_.start.run, rejections_[index].trigger.event, paths, verdicts[index].error);

@@ -24,6 +24,7 @@ class OutcomeAudit {
   struct Rejection {
     talvik_trigger trigger;
     std::vector<SourceId> masked_sources;
+    uint64_t paths = 0;  // Those that keep its record, if it has one.
   };
 
   void check_missing_sources(const DecidedBlock& block, std::span<const TriggerTime> times);

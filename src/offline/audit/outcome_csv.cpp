@@ -41,6 +41,7 @@ void append_row(fmt::memory_buffer& buffer, const DecidedBlock& block, uint32_t 
     buffer.append(flag);
   };
   if (kept != nullptr && (kept->flags & kEventSelectionError) != 0) append_flag("selection_error");
+  if (kept != nullptr && kept->is_reduced()) append_flag("reduced");
   if (bound) append_flag("latency_bound");
   if (time.is_record_lost()) append_flag("trigger_record_lost");
   buffer.push_back(',');

@@ -73,6 +73,8 @@ class ReportBuilder {
   std::vector<RunNumber> select_runs();
   /// Audits the ledger files of run `number`, and returns its index as they give it.
   RunIndex audit_ledger(RunNumber number);
+  /// Warns of each deletion during or after `run` that committed late, or may still commit.
+  void report_deletions(const RunIndex& run);
   void scan_archives(LedgerFileRange files);
   void add_run(RunNumber number);
   /// Like add_run, but takes the files that a retirement deletes meanwhile for no damage.
@@ -180,9 +182,23 @@ RunIndex ReportBuilder::audit_ledger(RunNumber number) {
     throw std::runtime_error(fmt::format("no ledger archive is intact up to run={}", number));
   }
   archives_->check_run(*scanned, findings_);
+  report_deletions(*scanned);
   RunIndex run = *scanned;
   ledger_.set_retention(run);
   return run;
+}
+
+void ReportBuilder::report_deletions(const RunIndex& run) {
+  for (const Notice& notice : run.notices) {
+    if (notice.kind == Notice::kDeletion) findings_.warnings.add_error("{}", notice.message);
+  }
+  if (source_.only_run || run.start.run != ledger_.get_summary().run) return;
+  if (!run.actions.empty() && run.actions.back().command.starts_with(kPreparationPrefix)) {
+    findings_.warnings.add_error(
+        "the last command is `{}`, so the cluster may still delete that data; keep the files at "
+        "the destinations",
+        run.actions.back().command);
+  }
 }
 
 void ReportBuilder::scan_archives(LedgerFileRange files) {
@@ -343,6 +359,7 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     if (outcome_audit) outcome_audit->add_block(*block, times);
     if (storage_audit) storage_audit->add_block(*block, times);
   }
+  statistics.add_overhead(outcomes.get_overhead());
   triggers.read_remaining_chunks();
   if (outcome_audit) outcome_audit->finish_audit(outcomes.get_next_event());
   if (storage_audit) storage_audit->finish_audit(list_raw_batches(ledger_, number));

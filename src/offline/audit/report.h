@@ -30,10 +30,10 @@ struct ReportOptions {
   bool has_block_paths = true;
 };
 
-/// Returns the report of docs/audit.md for the nodes' directories below `data_directory`. Damage
-/// is reported in `report["audit"]` as {"ok": false, "errors": [...]}. The caller adds what files
-/// do not record: process_count, cpu_seconds, peak_filter_bytes and link_drops.
-/// Throws InputError if `data_directory` is not a data directory or lacks one of `options.runs`.
+/// Returns the report of docs/reference/audit.md for the nodes' directories below `data_directory`.
+/// Damage is reported in `report["audit"]` as {"ok": false, "errors": [...]}. The caller adds what
+/// files do not record: process_count, cpu_seconds, peak_filter_bytes and link_drops. Throws
+/// InputError if `data_directory` is not a data directory or lacks one of `options.runs`.
 nlohmann::json create_report(const std::filesystem::path& data_directory,
                              const ReportOptions& options);
 

@@ -26,18 +26,22 @@ StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archive
       source_count_(run.start.source_count),
       locator_(run),
       menus_(get_run_menu(run)),
+      reduction_(create_reduction(menus_.menu)),
       findings_(findings),
       window_first_event_(ledger.get_pruned_end(run.start.run)) {}
 
 void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
   const BlockOutcome& outcome = block.outcome;
-  if (outcome.kept.empty() || outcome.first_event < window_first_event_) return;
-  ExpectedBatch& batch = window_[outcome.first_event];
-  batch.block = block;
+  const EventInterval events = outcome.get_batch_events();
+  if (outcome.kept.empty() || events.first < window_first_event_) return;
+  ExpectedBatch& batch = window_[events.first];
+  add_batch_part(batch.block.outcome, outcome);
+  batch_end_ = std::max(batch_end_, events.end);
   for (const KeptEvent& kept : outcome.kept) batch.kept_times.push_back(times[kept.index]);
   window_event_count_ += outcome.kept.size();
   window_bytes_ += estimate_batch_size(outcome, source_count_);
-  if (window_event_count_ >= kMaxWindowEvents || window_bytes_ >= kMaxWindowBytes) {
+  if (block.get_end_event() >= batch_end_ &&
+      (window_event_count_ >= kMaxWindowEvents || window_bytes_ >= kMaxWindowBytes)) {
     check_window(block.get_end_event() - 1);
   }
 }
@@ -171,6 +175,16 @@ void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
                           stored.trigger_time->count(), trigger.time.count()));
   }
   const std::vector<MissingRange> missing = batch.block.get_missing_ranges(kept.index);
+  const bool is_selected = was_selection_run(missing) && (kept.flags & kEventSelectionError) == 0;
+  if (kept.is_reduced() != (is_selected && reduction_.is_reduced(stored.paths))) {
+    add_error(fmt::format("flags={} contradict the streams of paths={}", kept.flags,
+                          fmt::join(stored.paths, ",")));
+  }
+  if (stored.record) {
+    const std::string defect = find_record_defect(kept, list_sources(missing), *stored.record);
+    if (!defect.empty()) add_error(defect);
+    return;
+  }
   if (!std::ranges::equal(missing, stored.missing_sources, {}, &MissingRange::source)) {
     add_error(fmt::format("the stored event lacks sources [{}], but the ledger lists [{}]",
                           fmt::join(stored.missing_sources, " "),
@@ -188,6 +202,26 @@ void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
     add_error(fmt::format("kept with paths={}, but the recomputed verdict is paths={} error={}",
                           kept.paths, paths, stored.verdict->error));
   }
+}
+
+std::string StorageAudit::find_record_defect(const KeptEvent& kept,
+                                             const std::vector<SourceId>& masked_sources,
+                                             const RecordManifest& record) const {
+  const PathList paths = kept.get_paths();
+  std::vector<SourceId> sources = reduction_.list_sources(paths, source_count_);
+  std::erase_if(sources,
+                [&](SourceId source) { return std::ranges::count(masked_sources, source) > 0; });
+  if (record.sources != sources) {
+    return fmt::format("the record has sources [{}], but its streams keep [{}]",
+                       fmt::join(record.sources, " "), fmt::join(sources, " "));
+  }
+  for (const std::string& name : record.product_names) {
+    if (!reduction_.keeps_product(paths, name))
+      return fmt::format("the record has product={}, which its streams do not keep", name);
+  }
+  if (record.size == kept.record_size) return {};
+  return fmt::format("the record has size={}, but the ledger has record_size={}", record.size,
+                     kept.record_size);
 }
 
 }  // namespace talvik

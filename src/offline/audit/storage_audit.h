@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/reduction.h"
 #include "offline/audit/archive_audit.h"
 #include "offline/reader/outcomes/outcome_stream.h"
 
@@ -34,6 +35,9 @@ class StorageAudit {
   void add_copies(uint16_t node, ScanManifest manifest);
   void check_batch(const ExpectedBatch& batch);
   void check_event(const ExpectedBatch& batch, size_t kept_index, const EventManifest& stored);
+  /// Returns an empty string if `record` holds what its streams keep.
+  std::string find_record_defect(const KeptEvent& kept, const std::vector<SourceId>& masked_sources,
+                                 const RecordManifest& record) const;
 
   const DataSource& source_;
   const ArchiveAudit& archives_;
@@ -42,8 +46,10 @@ class StorageAudit {
   uint16_t source_count_;
   BatchLocator locator_;
   RunMenu menus_;
+  Reduction reduction_;
   Findings& findings_;
   EventNumber window_first_event_ = 0;
+  EventNumber batch_end_ = 0;  // Of the batches in `window_`.
   uint64_t window_event_count_ = 0;
   uint64_t window_bytes_ = 0;
   std::map<EventNumber, ExpectedBatch> window_;

@@ -62,6 +62,12 @@ std::string format_totals(const json& report) {
                                   get_count(report, "accepted"),
                                   100 * get_number(report, "accepted") / std::max(triggered, 1.0),
                                   get_count(report, "rejected"), get_count(report, "incomplete")));
+  if (const uint64_t count = report.value("reduced", uint64_t{0}); count > 0) {
+    text += format_line(
+        "  reduced",
+        fmt::format("{} of the rejected events have a record, of {:.0f} bytes on average", count,
+                    get_number(report, "reduced_bytes") / static_cast<double>(count)));
+  }
   text += format_line("Recorded", format_recorded_fraction(report));
   text += format_line("Throughput",
                       fmt::format("{:.0f} Hz, {} GB/s", duration > 0 ? triggered / duration : 0,
@@ -72,6 +78,7 @@ std::string format_totals(const json& report) {
                                   causes.empty() ? "" : ": ", causes));
   text += format_line("Latency", format_latency(report.at("latency_ms")));
   text += format_line("  when accepted", format_latency(report.at("accepted_latency_ms")));
+  text += format_line("  overhead", format_latency(report.at("overhead_ms")));
   if (const uint64_t count = get_count(report, "unknown_latency");
       count > 0 && !report.at("late").is_null()) {
     text += format_line("  unknown", fmt::format("for {} events, which count as late", count));

@@ -14,7 +14,7 @@ class LuminosityBlockVerifier {
         events_(expected.list_events()),
         tallies_(events_.size()) {}
 
-  void add_file(const StreamFile& file) {
+  void add_file(const StreamFile& file, std::optional<uint32_t> expected_adler32) {
     const auto& [stream, description] = file.get_header();
     if (!description.agrees_with(expected_.description)) {
       throw std::runtime_error(file.get_path().string() + ": the header differs from the ledger");
@@ -22,15 +22,16 @@ class LuminosityBlockVerifier {
     streams_.push_back(stream);
     result_.size_bytes += file.get_size();
     lost_events_.insert(file.get_index().lost_events.begin(), file.get_index().lost_events.end());
-    const std::vector<bool> kept_sources =
-        paths_.get_kept_sources(stream, description.start.source_count);
-    const std::unique_ptr<EventReader> reader = file.open_events();
-    while (const std::optional<StoredEvent> event = reader->read_event()) {
-      if (const char* defect = add_event(*event, stream, kept_sources)) {
+    const MenuStream settings = paths_.get_stream(stream);
+    std::vector<bool> kept_sources(description.start.source_count);
+    for (const SourceId source : settings.list_sources(kept_sources.size()))
+      kept_sources[source] = true;
+    file.verify_events(expected_adler32, [&](const StoredEvent& event) {
+      if (const char* defect = add_event(event, settings, kept_sources)) {
         throw std::runtime_error(
-            fmt::format("{}: event={} {}", file.get_path().string(), event->event, defect));
+            fmt::format("{}: event={} {}", file.get_path().string(), event.event, defect));
       }
-    }
+    });
   }
 
   VerifiedLuminosityBlock finish_block() {
@@ -66,7 +67,7 @@ class LuminosityBlockVerifier {
   };
 
   /// Returns a description of the defect, or null.
-  const char* add_event(const StoredEvent& event, const std::string& stream,
+  const char* add_event(const StoredEvent& event, const MenuStream& stream,
                         std::vector<bool> expected_sources) {
     const auto number = std::ranges::lower_bound(events_, event.event);
     if (number == events_.end() || *number != event.event)
@@ -80,10 +81,15 @@ class LuminosityBlockVerifier {
         return "does not have the fragments that its stream keeps";
       }
     }
+    for (const StoredProduct& product : event.products) {
+      if (!stream.keeps_product(product.name)) return "has a product that its stream does not keep";
+    }
     const std::vector<std::string> streams = paths_.list_streams(event);
-    if (!std::ranges::binary_search(streams, stream)) return "does not belong to this stream";
+    if (!std::ranges::binary_search(streams, stream.name)) return "does not belong to this stream";
     Tally& tally = tallies_[number - events_.begin()];
-    tally = {tally.file_count + 1, streams.size(), tally.is_whole || !event.reduced};
+    // The streams of a record hold all that was stored of its event.
+    const bool is_whole = !event.reduced || event.outcome == OutcomeKind::kRejected;
+    tally = {tally.file_count + 1, streams.size(), tally.is_whole || is_whole};
     return nullptr;
   }
 
@@ -152,11 +158,10 @@ ExpectedLuminosityBlock read_expected_block(const Ledger& ledger, const RunIndex
     expected.outcomes.push_back(std::move(*block));
   errors.throw_first_error();
   const LuminositySummary& summary = expected.description.block;
-  if (const size_t count = expected.list_events().size();
-      count != summary.accepted + summary.incomplete) {
+  if (const size_t count = expected.list_events().size(); count != summary.count_kept_events()) {
     throw std::runtime_error(fmt::format(
         "run={} luminosity_block={} has {} kept outcomes, but its summary counts {}", run.start.run,
-        summary.interval.luminosity_block, count, summary.accepted + summary.incomplete));
+        summary.interval.luminosity_block, count, summary.count_kept_events()));
   }
   return expected;
 }
@@ -165,7 +170,7 @@ VerifiedLuminosityBlock verify_stream_files(
     const LuminosityBlockManifest& manifest, const ExpectedLuminosityBlock& expected,
     const std::function<StreamFilePointer(const ManifestFile&)>& open_file) {
   LuminosityBlockVerifier verifier(expected);
-  for (const ManifestFile& file : manifest.files) verifier.add_file(*open_file(file));
+  for (const ManifestFile& file : manifest.files) verifier.add_file(*open_file(file), file.adler32);
   return verifier.finish_block();
 }
 

@@ -1,1 +1,1 @@
-talvik_add_library(export talvik_audit)
+talvik_add_library(export talvik_transfer)

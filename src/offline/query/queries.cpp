@@ -39,6 +39,10 @@ json format_outcome(const RunIndex& run, const DecidedBlock& block, EventNumber 
   }
   if (kept == nullptr) return result;
   if ((kept->flags & kEventSelectionError) != 0) result["flags"].push_back("selection_error");
+  if (kept->is_reduced()) {
+    result["flags"].push_back("reduced");
+    result["record_bytes"] = kept->record_size;
+  }
   if (!is_pruned) result["storage_nodes"] = outcome.storage_nodes;
   return result;
 }
@@ -78,6 +82,12 @@ json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
   const RunIndex header = ledger.read_run_header(run, event);
   if (const std::optional<DecidedBlock> block = find_decided_block(ledger, header, event)) {
     json outcome = format_outcome(header, *block, event);
+    if (const auto late = find_late_event(ledger, header, event, block->sequence)) {
+      for (size_t stage = 0; stage < kLatencyStageNames.size(); ++stage)
+        outcome["stages_s"][std::string(kLatencyStageNames[stage])] =
+            to_seconds(1us * late->stage_times[stage]);
+      outcome["last_source"] = late->last_source;
+    }
     if (const auto progress = find_trigger_progress(ledger, run, event, block->sequence)) {
       outcome["trigger_block"] = progress->interval.luminosity_block;
       outcome["trigger_checksum"] = progress->checksum;

@@ -1,5 +1,5 @@
-// The answers of the JSON routes in docs/data-access.md. Each function throws InputError if the
-// run or the event is not in the files that it is given.
+// The answers of the JSON routes in docs/reference/data-access.md. Each function throws InputError
+// if the run or the event is not in the files that it is given.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

@@ -2,8 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "offline/reader/outcomes/outcome_stream.h"
+#include "offline/reader/outcomes/kept_outcome_stream.h"
 #include "offline/reader/transferred/run_directory.h"
+#include "wire/message_types.h"
 
 namespace talvik {
 
@@ -17,19 +18,21 @@ RecordedLuminosityBlocks read_recorded_blocks(const Ledger& ledger, const RunInd
       is_pruned ? blocks.block_count : ledger.get_summary().retention.get_prune(number).block_count;
   for (uint32_t index = 0; index < std::min(end_block, blocks.block_count); ++index) {
     const LuminositySummary& block = run.luminosity_blocks[index];
-    if (index >= first_block) blocks.event_count += block.accepted + block.incomplete;
+    if (index >= first_block) blocks.event_count += block.count_kept_events();
     blocks.prunable_end = blocks.end_event = block.interval.end_event;
   }
   if (is_pruned || blocks.end_event <= run.start.first_event) return blocks;
   const EventNumber last_event = blocks.end_event - 1;
-  const std::optional<DecidedBlock> last =
-      find_decided_block(ledger, ledger.read_run_header(number, last_event), last_event);
-  if (!last) {
-    throw std::runtime_error(fmt::format("run={} event={} has no outcome", number, last_event));
+  const EventSpan span{last_event - std::min<EventNumber>(last_event, kMaxBlockEvents),
+                       blocks.end_event};
+  ErrorList errors;
+  KeptOutcomeStream outcomes(ledger, ledger.read_run_header(number, last_event), span, errors);
+  while (const std::optional<DecidedBlock> block = outcomes.read_block()) {
+    const EventInterval events = block->outcome.get_batch_events();
+    if (events.end > blocks.end_event)
+      blocks.prunable_end = std::min(blocks.prunable_end, events.first);
   }
-  if (!last->outcome.kept.empty() && last->get_end_event() > blocks.end_event) {
-    blocks.prunable_end = last->outcome.first_event;
-  }
+  errors.throw_first_error();
   return blocks;
 }
 

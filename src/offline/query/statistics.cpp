@@ -20,22 +20,14 @@ double divide(double numerator, double denominator) {
 
 int64_t get_second(Duration time) { return time / 1s; }
 
-Quantiles get_quantiles(const LatencyHistogram& histogram) {
-  if (histogram.get_sample_count() == 0) return std::nullopt;
-  return std::array{histogram.get_quantile(500), histogram.get_quantile(990),
-                    histogram.get_quantile(999), histogram.get_max()};
-}
-
 json format_quantiles(const Quantiles& quantiles) {
-  const auto get_milliseconds = [&](size_t index) {
-    return !quantiles
-               ? json()
-               : json(std::chrono::duration<double, std::milli>((*quantiles)[index]).count());
-  };
-  return {{"p50", get_milliseconds(0)},
-          {"p99", get_milliseconds(1)},
-          {"p999", get_milliseconds(2)},
-          {"max", get_milliseconds(3)}};
+  json result;
+  for (size_t index = 0; index < kQuantileNames.size(); ++index) {
+    result[kQuantileNames[index]] =
+        quantiles ? json(std::chrono::duration<double, std::milli>((*quantiles)[index]).count())
+                  : json();
+  }
+  return result;
 }
 
 uint64_t count_unconfirmed_events(const RunIndex& run) {
@@ -88,6 +80,8 @@ void Totals::add_totals(const Totals& other) {
   counts.accepted += other.counts.accepted;
   counts.rejected += other.counts.rejected;
   counts.incomplete += other.counts.incomplete;
+  counts.reduced += other.counts.reduced;
+  counts.reduced_bytes += other.counts.reduced_bytes;
   counts.reassigned += other.counts.reassigned;
   active_time += other.active_time;
   uncounted_time += other.uncounted_time;
@@ -101,6 +95,7 @@ json Totals::format_json() const {
           {"triggered", triggered},
           {"accepted", counts.accepted},
           {"rejected", counts.rejected},
+          {"reduced", counts.reduced},
           {"incomplete", counts.incomplete},
           {"duration_s", to_seconds(active_time)},
           {"dead_time_fraction", compute_dead_time_fraction(dead_times, active_time)},
@@ -111,6 +106,7 @@ json Totals::format_json() const {
 json format_luminosity_block(const LuminositySummary& block,
                              const LuminosityBlockQuality& quality) {
   Totals totals{.counts = {block.accepted, block.rejected, block.incomplete}};
+  totals.counts.reduced = block.reduced;
   totals.add_interval(block.interval);
   json result = totals.format_json();
   result["luminosity_block"] = block.interval.luminosity_block;
@@ -145,6 +141,7 @@ json format_run_index(const RunIndex& run, const LuminosityBlockSelection& selec
     blocks.back()["uncertain_vetoed"] = vetoes.uncertain_count;
   }
   json result = totals.format_json();
+  result["reduced_bytes"] = totals.counts.reduced_bytes;
   result["paused_vetoed"] = paused_vetoed_count;
   result["start_delay_s"] = to_seconds(run.trigger_details.start_delay);
   json& type_dead_times = result["dead_time_by_type"] = json::object();
@@ -198,6 +195,7 @@ void Statistics::add_statistics(const Statistics& other) {
   has_retired_run |= other.has_retired_run;
   latency.add_samples(other.latency);
   accepted_latency.add_samples(other.accepted_latency);
+  overhead.add_samples(other.overhead);
   for (const auto& [source, count] : other.missing_sources) missing_sources[source] += count;
 }
 
@@ -206,8 +204,10 @@ json Statistics::format_json() const {
   add_recorded_fraction(totals, masked_rejected_count, result);
   result["built_gb_per_s"] =
       divide(static_cast<double>(built_bytes) / 1e9, to_seconds(totals.active_time));
-  result["latency_ms"] = format_quantiles(get_quantiles(latency));
-  result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency));
+  result["latency_ms"] = format_quantiles(latency.get_quantiles());
+  result["accepted_latency_ms"] = format_quantiles(accepted_latency.get_quantiles());
+  result["overhead_ms"] = format_quantiles(overhead.get_quantiles());
+  result["overhead_events"] = overhead.get_sample_count();
   result["late"] = late_count + unknown_latency_count;
   result["latency_limit_ms"] =
       latency_limits.size() == 1
@@ -215,6 +215,7 @@ json Statistics::format_json() const {
           : json();
   result["accepted_late"] = accepted_late_count;
   result["unknown_latency"] = unknown_latency_count;
+  result["reduced_bytes"] = totals.counts.reduced_bytes;
   result["reassigned"] = totals.counts.reassigned;
   result["selection_errors"] = selection_error_count;
   result["unconfirmed_triggers"] = unconfirmed_count;
@@ -311,10 +312,10 @@ void RunStatistics::advance_periods(int64_t second, uint32_t luminosity_block) {
   }
   recent_latency_ = {};
   if (second != current_second_ && second_latency_.get_sample_count() > 0) {
-    seconds_[current_second_].latency = get_quantiles(std::exchange(second_latency_, {}));
+    seconds_[current_second_].latency = std::exchange(second_latency_, {}).get_quantiles();
   }
   if (luminosity_block != current_block_) {
-    block_latencies_[current_block_] = get_quantiles(std::exchange(block_latency_, {}));
+    block_latencies_[current_block_] = std::exchange(block_latency_, {}).get_quantiles();
   }
   current_second_ = second;
   current_block_ = luminosity_block;

@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
-#include "offline/query/latency_histogram.h"
+#include "base/latency_histogram.h"
 #include "offline/query/menu_summary.h"
 #include "offline/reader/outcomes/outcome_stream.h"
 
@@ -30,9 +30,6 @@ nlohmann::json format_luminosity_block(const LuminositySummary& block,
 nlohmann::json format_run_index(const RunIndex& run,
                                 const LuminosityBlockSelection& selection = {});
 
-/// The median, p99, p99.9 and maximum. Unset without a sample.
-using Quantiles = std::optional<std::array<Duration, 4>>;
-
 /// The figures of the report for one run or several.
 struct Statistics {
   Totals totals;
@@ -47,6 +44,7 @@ struct Statistics {
   bool has_retired_run = false;    ///< The figures that need each outcome are then unknown.
   LatencyHistogram latency;
   LatencyHistogram accepted_latency;
+  LatencyHistogram overhead;
   std::map<SourceId, uint64_t> missing_sources;
 
   void add_statistics(const Statistics& other);
@@ -62,6 +60,9 @@ class RunStatistics {
   void add_chunk(const TriggerChunk& chunk);
   /// `times` has one element for each event of `block`.
   void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
+  void add_overhead(const LatencyHistogram& overhead) {
+    statistics_.overhead.add_samples(overhead);
+  }
   /// The trigger record of `luminosity_block` is gone, so the latencies of its events are unknown.
   void add_lost_block(uint32_t luminosity_block) { lost_blocks_.insert(luminosity_block); }
   /// Takes the totals from the run's index, instead of from chunks and blocks.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include "ledger/run_summary_file.h"
+#include "ledger/unknown_version.h"
 #include "offline/reader/run_index_reader.h"
 #include "wire/message_types.h"
 
@@ -28,9 +29,11 @@ std::string describe_archive(uint16_t node, const LedgerSummary& end) {
 
 }  // namespace
 
-Ledger::Ledger(const std::vector<NodeFilesPointer>& archives) : Ledger(create_dataset(archives)) {}
+Ledger::Ledger(const std::vector<NodeFilesPointer>& archives, const LedgerSummary* earlier_summary)
+    : Ledger(create_dataset(archives), OnConflict::kThrow, earlier_summary) {}
 
-Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
+Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict,
+               const LedgerSummary* earlier_summary) {
   // The last file of an archive may be torn within its summary. A longer damaged tail makes the
   // archive unusable here, so that a stray file with a high index cannot cause a long search.
   std::multimap<uint64_t, std::pair<uint16_t, FileContent>, std::greater<>> by_length;
@@ -64,9 +67,14 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
   for (auto& [length, candidate] : by_length) {
     auto& [node, file] = candidate;
     if (archives_.empty() || !is_in_last_file(file.get_end())) {
-      LedgerSummary end = file.summary;
+      LedgerSummary end = earlier_summary != nullptr && file.has_entry(earlier_summary->position)
+                              ? *earlier_summary
+                              : file.summary;
       try {
-        for (const Bytes& entry : file.entries) end.apply(decode_entry(entry), entry);
+        for (const Bytes& entry :
+             std::span(file.entries)
+                 .subspan(end.position.sequence - file.summary.position.sequence))
+          end.apply(decode_entry(entry), entry);
       } catch (const std::runtime_error& error) {
         node_errors_[node] = error.what();
         failures += fmt::format("; {}", error.what());
@@ -99,6 +107,11 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
 LedgerPosition Ledger::FileContent::get_end() const {
   if (entries.empty()) return summary.position;
   return {summary.position.sequence + entries.size(), compute_crc64(entries.back())};
+}
+
+bool Ledger::FileContent::has_entry(LedgerPosition position) const {
+  const uint64_t index = position.sequence - summary.position.sequence - 1;
+  return index < entries.size() && compute_crc64(entries[index]) == position.chain_hash;
 }
 
 std::vector<uint64_t> Ledger::FileContent::list_chain_hashes() const {
@@ -169,7 +182,9 @@ size_t Ledger::count_archives(uint64_t sequence) const {
 std::optional<Ledger::FileContent> Ledger::read_file(const NodeFiles& archive,
                                                      uint64_t file_index) {
   const std::optional<Bytes> bytes = archive.read_ledger_file(file_index);
-  std::optional<LedgerFile> file = bytes ? parse_ledger_file(*bytes, file_index) : std::nullopt;
+  if (!bytes) return std::nullopt;
+  std::optional<LedgerFile> file = parse_ledger_file(*bytes, file_index);
+  check_known_version(*bytes, file);
   if (!file) return std::nullopt;
   FileContent content{std::move(file->summary)};
   for (const ByteView entry : file->entries) {
@@ -321,7 +336,9 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
   check_run_exists(run);
   if (is_retired(run)) {
     throw InputError(fmt::format(
-        "run={} is retired: only its summary is left here, so read its transferred files", run));
+        "run={0} is retired: only its summary is left here, so read its transferred files, as with "
+        "`talvik outcomes DESTINATION --run {0}` or `talvik dump DESTINATION --run {0}`",
+        run));
   }
   RunIndex header{.state = run < summary_.run ? RunState::kStopped : summary_.state,
                   .end_sequence = summary_.position.sequence};

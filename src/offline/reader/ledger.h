@@ -18,10 +18,13 @@ class Ledger {
   enum class OnConflict : uint8_t { kThrow, kSkipShorter };
 
   /// Skips the archives that are empty or unreachable. Throws std::runtime_error, naming the nodes,
-  /// unless the longest one continues all others.
-  explicit Ledger(const Dataset& dataset, OnConflict on_conflict = OnConflict::kThrow);
+  /// unless the longest one continues all others. `earlier_summary`, of an earlier snapshot without
+  /// pending losses, saves decoding the entries that it covers, if the last file still has them.
+  explicit Ledger(const Dataset& dataset, OnConflict on_conflict = OnConflict::kThrow,
+                  const LedgerSummary* earlier_summary = nullptr);
   /// Likewise, for the archives of the storage nodes from 0 on.
-  explicit Ledger(const std::vector<NodeFilesPointer>& archives);
+  explicit Ledger(const std::vector<NodeFilesPointer>& archives,
+                  const LedgerSummary* earlier_summary = nullptr);
 
   /// The state after the last entry.
   const LedgerSummary& get_summary() const { return summary_; }
@@ -71,6 +74,7 @@ class Ledger {
     std::vector<Bytes> entries;
 
     LedgerPosition get_end() const;
+    bool has_entry(LedgerPosition position) const;
     /// Returns the hash before the first entry, and that after each.
     std::vector<uint64_t> list_chain_hashes() const;
     /// Returns the identity that its summary or its first entry gives, or 0.

@@ -78,6 +78,8 @@ bool InputFile::bypass_cache() const {
          (status.stx_mask & STATX_DIOALIGN) == 0 || status.stx_dio_offset_align != 0;
 }
 
+void InputFile::disable_read_ahead() const { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM); }
+
 void InputFile::read_at_least(uint64_t offset, MutableByteView buffer, size_t min_size) const {
   if (read_range(file_, path_, offset, buffer, min_size) >= min_size) return;
   throw std::runtime_error(

@@ -32,6 +32,7 @@ class InputFile {
   /// Asks for direct I/O, and returns false if the file system declines it. Later reads must be
   /// aligned to kDirectIoAlignment.
   bool bypass_cache() const;
+  void disable_read_ahead() const;
 
  private:
   std::filesystem::path path_;

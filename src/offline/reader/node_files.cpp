@@ -11,6 +11,7 @@
 #include "ledger/ledger_id_file.h"
 #include "ledger/run_summary_file.h"
 #include "offline/reader/events/batch_search.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "offline/reader/local_files.h"
 
 namespace talvik {
@@ -116,6 +117,9 @@ class LocalNodeFiles final : public NodeFiles {
     if (name.highest_event == 0 && !fs::exists(path))
       path = directory_ / get_staging_path(name.segment_id);
     const InputFile file(path);
+    // Readers take every other batch from its other copy, so read-ahead doubles the disk's work.
+    constexpr size_t kMinEfficientReadSize = 128 << 10;
+    if (buffer.size() >= ranges.size() * kMinEfficientReadSize) file.disable_read_ahead();
     for (const ByteRange& range : ranges) {
       file.read_exactly(range.offset, buffer.first(range.size));
       buffer = buffer.subspan(range.size);
@@ -124,6 +128,16 @@ class LocalNodeFiles final : public NodeFiles {
 
   std::vector<BatchCopy> search_batches(RunNumber run, EventInterval first_events) const override {
     return search_node_directory(directory_, run, first_events);
+  }
+
+  std::vector<HistogramFileHeader> list_histograms(RunNumber run,
+                                                   EventInterval blocks) const override {
+    return list_histogram_files(directory_ / get_histogram_directory(run), blocks);
+  }
+
+  HistogramSet sum_histograms(RunNumber run, EventInterval blocks,
+                              const std::string& pattern) const override {
+    return sum_histogram_files(directory_ / get_histogram_directory(run), blocks, pattern);
   }
 
  private:

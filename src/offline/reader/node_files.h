@@ -11,6 +11,9 @@
 
 namespace talvik {
 
+struct HistogramFileHeader;
+struct HistogramSet;
+
 inline constexpr EventInterval kAllEvents{0, UINT64_MAX};
 
 /// In a storage node's directory. It has the layout of the trigger's, without lineage files.
@@ -84,6 +87,11 @@ class NodeFiles {
   /// unreadable file.
   virtual std::vector<BatchCopy> search_batches(RunNumber run,
                                                 EventInterval first_events) const = 0;
+  /// See list_histogram_files and sum_histogram_files.
+  virtual std::vector<HistogramFileHeader> list_histograms(RunNumber run,
+                                                           EventInterval blocks) const = 0;
+  virtual HistogramSet sum_histograms(RunNumber run, EventInterval blocks,
+                                      const std::string& pattern) const = 0;
 
   void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
                     MutableByteView buffer) const {

@@ -69,11 +69,11 @@ StoredRun::StoredRun(Dataset source, RunNumber run) : dataset(std::move(source))
   info.pruned = header.pruned;
 }
 
-std::vector<LuminosityBlockRow> StoredRun::read_block_rows(
+std::vector<LuminosityBlockEntry> StoredRun::read_block_entries(
     const BlockConditions& conditions) const {
   const RunIndex run = ledger.read_run_index(info.run);
   const RunMenu menus = get_run_menu(run);
-  std::vector<LuminosityBlockRow> blocks;
+  std::vector<LuminosityBlockEntry> blocks;
   for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
     blocks.push_back(create_block_row(get_block_view(run, menus, index), conditions));
   }
@@ -131,13 +131,19 @@ std::vector<LuminosityBlockInfo> RunReader::read_luminosity_blocks() const {
 
 std::vector<LuminosityBlockDetails> RunReader::read_block_details(
     const BlockConditions& conditions) const {
-  const std::vector<LuminosityBlockRow> rows = read_block_rows(conditions);
+  const std::vector<LuminosityBlockEntry> rows = read_block_entries(conditions);
   return {rows.begin(), rows.end()};
 }
 
 std::vector<LuminosityBlockRow> RunReader::read_block_rows(
     const BlockConditions& conditions) const {
-  return state_->read_block_rows(conditions);
+  const std::vector<LuminosityBlockEntry> rows = read_block_entries(conditions);
+  return {rows.begin(), rows.end()};
+}
+
+std::vector<LuminosityBlockEntry> RunReader::read_block_entries(
+    const BlockConditions& conditions) const {
+  return state_->read_block_entries(conditions);
 }
 
 RunMenu RunReader::read_menus() const { return state_->read_menus(); }

@@ -14,7 +14,7 @@ struct RunReader::State {
       EventSpan span, const std::optional<std::string>& stream) const = 0;
   virtual std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const = 0;
   virtual std::unique_ptr<RawFragmentReader> open_raw_fragments() const = 0;
-  virtual std::vector<LuminosityBlockRow> read_block_rows(
+  virtual std::vector<LuminosityBlockEntry> read_block_entries(
       const BlockConditions& conditions) const = 0;
   virtual RunMenu read_menus() const = 0;
 
@@ -31,7 +31,8 @@ struct StoredRun final : RunReader::State, std::enable_shared_from_this<StoredRu
                                            const std::optional<std::string>& stream) const override;
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override;
   std::unique_ptr<RawFragmentReader> open_raw_fragments() const override;
-  std::vector<LuminosityBlockRow> read_block_rows(const BlockConditions& conditions) const override;
+  std::vector<LuminosityBlockEntry> read_block_entries(
+      const BlockConditions& conditions) const override;
   RunMenu read_menus() const override { return get_run_menu(ledger.read_run_index(info.run)); }
   /// Ends a `span` without an end at RunInfo::end_event.
   EventSpan limit_span(EventSpan span) const {

@@ -80,16 +80,9 @@ void TriggerPaths::check_stream(const std::string& stream) const {
                                fmt::join(streams, ", ")));
 }
 
-std::vector<bool> TriggerPaths::get_kept_sources(const std::string& stream,
-                                                 uint16_t source_count) const {
+MenuStream TriggerPaths::get_stream(const std::string& stream) const {
   const auto settings = std::ranges::find(streams_, stream, &MenuStream::name);
-  const bool is_whole = settings == streams_.end() || !settings->sources;
-  std::vector<bool> is_kept(source_count, is_whole);
-  if (is_whole) return is_kept;
-  for (const SourceId source : *settings->sources) {
-    if (source < source_count) is_kept[source] = true;
-  }
-  return is_kept;
+  return settings == streams_.end() ? MenuStream{stream} : *settings;
 }
 
 }  // namespace talvik

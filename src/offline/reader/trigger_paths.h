@@ -31,8 +31,8 @@ class TriggerPaths {
   std::vector<std::string> list_streams(const StoredEvent& event) const;
   /// Throws InputError if the run has no such stream.
   void check_stream(const std::string& stream) const;
-  /// Returns whether the transferred files of `stream` keep each source.
-  std::vector<bool> get_kept_sources(const std::string& stream, uint16_t source_count) const;
+  /// Returns what the transferred files of `stream` keep.
+  MenuStream get_stream(const std::string& stream) const;
 
  private:
   std::vector<MenuPath> paths_;

@@ -149,11 +149,12 @@ KeyValueMap create_log_keys(const ReplayedLedger& replayed, const std::set<std::
   if (replayed.state.is_run_open() && replayed.state.state != RunState::kDraining)
     records.emplace_back(RunStateChange{replayed.state.run, RunState::kDraining});
   LogWrite write{.next = head,
-                 .entry = encode(LedgerEntry{.previous = head.position,
+                 .entry = encode(LedgerEntry{.version = replayed.state.version,
+                                             .previous = head.position,
                                              .epoch = head.epoch,
                                              .manager = head.manager,
                                              .records = std::move(records)}),
-                 .checkpoint = encode(replayed.state)};
+                 .checkpoint = encode_checkpoint(replayed.state)};
   write.next.position = advance_position(head.position, write.entry);
   write.next.first_sequence = write.next.position.sequence;
   write.next.write_count = write.next.position.sequence;  // A cold start prefers the longest log.

@@ -1,4 +1,5 @@
-// `talvik restore-log`: rebuilds the outcome log from the ledger archives (docs/outcome-log.md).
+// `talvik restore-log`: rebuilds the outcome log from the ledger archives
+// (docs/guides/shift.md).
 #pragma once
 
 #include <set>

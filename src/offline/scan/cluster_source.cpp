@@ -4,6 +4,7 @@
 
 #include "base/system.h"
 #include "http/client.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
 
@@ -15,6 +16,7 @@ constexpr Duration kReadTimeout = 10s;
 /// stops answering: the first may then be the only one left.
 constexpr Duration kSilentNodeDelay = 30s;
 constexpr Duration kScanTimeout = 30min;
+constexpr Duration kHistogramSumTimeout = 30s;
 
 /// How often a node of a group has failed to answer after it had answered.
 using OutageCount = std::atomic<uint64_t>;
@@ -104,6 +106,20 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
         kScanTimeout);
   }
 
+  std::vector<HistogramFileHeader> list_histograms(RunNumber run,
+                                                   EventInterval blocks) const override {
+    return fetch_value<std::vector<HistogramFileHeader>>(fmt::format(
+        "/v1/files/runs/{}/histograms?first_block={}&end_block={}", run, blocks.first, blocks.end));
+  }
+
+  HistogramSet sum_histograms(RunNumber run, EventInterval blocks,
+                              const std::string& pattern) const override {
+    return fetch_value<HistogramSet>(
+        fmt::format("/v1/files/runs/{}/histogram-sum?first_block={}&end_block={}&name=%{:02x}", run,
+                    blocks.first, blocks.end, fmt::join(view_text(pattern), "%")),
+        kHistogramSumTimeout);
+  }
+
   ArchiveManifest scan_archive(LedgerFileRange files) const override {
     count_ledger_files();  // Detects a silent node within kReadTimeout.
     return fetch_value<ArchiveManifest>(
@@ -172,6 +188,7 @@ DataSource open_cluster_source(const Config& cluster, const std::stop_token& sto
   const auto shared_cluster = std::make_shared<const Config>(cluster);
   DataSource source;
   source.live = true;
+  source.retired_nodes = cluster.retired_nodes;
   source.trigger = std::make_shared<RemoteNode>(shared_cluster, kTriggerId, stop_token,
                                                 std::make_shared<OutageCount>());
   const auto outage_count = std::make_shared<OutageCount>();

@@ -1,4 +1,4 @@
-// Limits that DataServer and its client share. docs/data-access.md lists the routes.
+// Limits that DataServer and its client share. docs/reference/data-access.md lists the routes.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <stop_token>
 
 #include "config/config.h"
@@ -11,8 +12,9 @@ namespace talvik {
 /// A Dataset whose storage nodes can also scan their files.
 struct DataSource : Dataset {
   std::map<uint16_t, std::shared_ptr<const NodeScanner>> scanners;
-  bool live = false;         ///< The nodes are running, so a run may be in progress.
-  bool holds_events = true;  ///< False for the records of a transferred run.
+  bool live = false;               ///< The nodes are running, so a run may be in progress.
+  bool holds_events = true;        ///< False for the records of a transferred run.
+  std::set<NodeId> retired_nodes;  ///< From `cluster.retired`, if `live`.
 };
 
 /// Throws InputError if `directory` is not a data directory.

@@ -1,6 +1,7 @@
 #include "offline/scan/local_scanner.h"
 
 #include "base/path_alias.h"
+#include "ledger/unknown_version.h"
 #include "offline/reader/ledger.h"
 #include "offline/scan/parallel.h"
 #include "offline/scan/recomputer.h"
@@ -17,6 +18,7 @@ void scan_ledger_file(const NodeFiles& node, uint64_t file_index, bool is_last,
   const std::optional<Bytes> bytes = node.read_ledger_file(file_index);
   if (!bytes) throw std::runtime_error("the file is missing");
   const std::optional<LedgerFile> file = parse_ledger_file(*bytes, file_index);
+  check_known_version(*bytes, file);
   // A crash or a concurrent append tears the last file. ArchiveAudit tells that from damage.
   if (!file && is_last) return;
   if (!file) throw std::runtime_error("the summary is damaged");
@@ -77,9 +79,14 @@ EventManifest describe_event(const StoredEventView& event, uint16_t source_count
     throw std::runtime_error(fmt::format("event={} source={} differs from the recomputed fragment",
                                          header.event, wrong->source));
   }
-  EventManifest manifest{header.event, header.flags, event.get_paths()};
-  if (!event.fragments.empty()) {
-    manifest.trigger_time = Duration(event.fragments.front()->trigger_time_ns);
+  EventManifest manifest{header.event, header.flags, event.get_paths(), event.get_trigger_time()};
+  if (event.is_reduced()) {
+    RecordManifest& record = manifest.record.emplace(RecordManifest{header.size});
+    for (const FragmentHeader* fragment : event.fragments)
+      record.sources.push_back(fragment->source);
+    for (const ProductView& product : event.trailer.products)
+      record.product_names.emplace_back(product.name);
+    return manifest;
   }
   manifest.missing_sources = list_missing_sources(event, source_count);
   if (const std::optional<Verdict> verdict = recomputer.select_stored_event(event)) {

@@ -33,14 +33,22 @@ struct RecomputedVerdict {
   TALVIK_FIELDS(paths, error)
 };
 
+struct RecordManifest {
+  uint64_t size = 0;
+  std::vector<SourceId> sources;
+  std::vector<std::string> product_names;
+  TALVIK_FIELDS(size, sources, product_names)
+};
+
 struct EventManifest {
   EventNumber event = 0;
   uint16_t flags = 0;
   PathList paths;
-  std::optional<Duration> trigger_time;  ///< Unset if the event has no fragment.
-  std::vector<SourceId> missing_sources;
+  std::optional<Duration> trigger_time;      ///< Unset if the event had no fragment.
+  std::vector<SourceId> missing_sources;     ///< Empty for a record.
+  std::optional<RecordManifest> record;      ///< Set with kEventReduced.
   std::optional<RecomputedVerdict> verdict;  ///< Set if the run used the built-in selection.
-  TALVIK_FIELDS(event, flags, paths, trigger_time, missing_sources, verdict)
+  TALVIK_FIELDS(event, flags, paths, trigger_time, missing_sources, record, verdict)
 };
 
 struct BatchManifest {

@@ -4,10 +4,9 @@
 #include <future>
 #include <vector>
 
-namespace talvik {
+#include "base/cpu_count.h"
 
-/// The number of CPUs that this process may use.
-size_t count_usable_cpus();
+namespace talvik {
 
 /// Calls `worker(index)` for each index below `task_count`, on up to `thread_count` threads. Each
 /// thread has its own worker from `create_worker()`. Rethrows an exception once all have ended.

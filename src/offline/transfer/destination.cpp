@@ -15,7 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kContinuationPrefix = ".talvik-continued-";
 constexpr const char* kRemovedRunsDirectory = ".talvik-removed-runs";
-constexpr const char* kPruningFile = ".talvik-destination.pruning";
 
 std::vector<std::string> list_path_spellings(const fs::path& path) {
   std::vector<std::string> spellings;
@@ -51,7 +50,8 @@ void check_recorded_identity(const fs::path& path, const DestinationTable& recor
 Destination open_formatted(const fs::path& path, const DestinationTable& recorded) {
   const std::optional<DestinationId> id = read_destination_id(path);
   const auto* known = id ? recorded.find_by_id(*id) : nullptr;
-  if (!id || !(fs::exists(path / kPruningFile) || (known != nullptr && !known->runs.empty()))) {
+  if (!id ||
+      !(fs::exists(path / kDestinationPruningFile) || (known != nullptr && !known->runs.empty()))) {
     throw std::runtime_error(fmt::format(
         "pruning needs a formatted destination, but {0} is none; check that its disk is "
         "mounted, and if that disk is new, run `talvik format --destination {0}`",
@@ -97,7 +97,7 @@ void check_two_file_systems(const std::vector<Destination>& destinations) {
 
 void check_pruning_rules(const TransferOptions& options) {
   check_durable_destinations(options.destinations, options.cluster_directories);
-  if (options.is_redundant) return;
+  if (!options.needs_two_disks()) return;
   if (const auto shared = find_shared_storage(options.destinations)) {
     throw InputError(
         "--prune needs two destinations on different disks, or --redundant if the storage of one "
@@ -195,7 +195,7 @@ Destination create_destination(const fs::path& path) {
 
 Destination format_destination(const fs::path& path) {
   Destination destination = create_destination(path);
-  replace_file(path / kPruningFile, "");
+  replace_file(path / kDestinationPruningFile, "");
   return destination;
 }
 
@@ -222,7 +222,7 @@ std::vector<Destination> open_destinations(const TransferOptions& options,
                                          : create_destination(path));
   // After the identities, because the rules say nothing about an empty mount point.
   if (options.prune) check_pruning_rules(options);
-  if (options.prune && !options.is_redundant) check_two_file_systems(destinations);
+  if (options.prune && options.needs_two_disks()) check_two_file_systems(destinations);
   return destinations;
 }
 

@@ -1,4 +1,4 @@
-// The identities of a destination and of a run's directory in it (docs/transfer.md).
+// The identities of a destination and of a run's directory in it (docs/reference/transfer.md).
 #pragma once
 
 #include "offline/reader/ledger.h"
@@ -6,6 +6,8 @@
 #include "offline/transfer/transfer.h"
 
 namespace talvik {
+
+inline constexpr const char* kDestinationPruningFile = ".talvik-destination.pruning";
 
 struct Destination {
   std::filesystem::path path;
@@ -46,6 +48,7 @@ class ClaimedDirectory : public RunDirectory {
   ClaimedDirectory(Destination destination, const RunStart& start);
 
   const Destination& get_destination() const { return destination_; }
+  const std::string& get_run_id() const { return identity_.run_id; }
   /// Returns `std::nullopt` if no cluster has claimed it. Throws InputError if another one has.
   std::optional<RunIdentity> read_claim() const;
   /// Claims it atomically, unless this cluster has. Throws InputError if another one was first.

@@ -68,7 +68,7 @@ void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected
     const BlockOutcome& outcome =
         std::ranges::upper_bound(expected.outcomes, event, {}, &DecidedBlock::get_end_event)
             ->outcome;
-    batches[{outcome.first_event, outcome.batch_id}] = locator.get_holders(outcome);
+    batches[{outcome.get_batch_events().first, outcome.batch_id}] = locator.get_holders(outcome);
   }
   for (const uint16_t node : list_storage_nodes(source, options)) {
     const std::string reason = find_possible_copy(source, node, run, batches, options);

@@ -281,7 +281,7 @@ JobResult transfer_block(const Dataset& source, const ExpectedLuminosityBlock& e
     std::ranges::copy(copy.files, std::back_inserter(result.files));
   }
   check_durable_files(result.files, options);
-  if (options.prune && !options.is_redundant) check_two_devices(copies);
+  if (options.prune && options.needs_two_disks()) check_two_devices(copies);
   return result;
 }
 

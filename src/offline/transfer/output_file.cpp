@@ -10,9 +10,6 @@
 namespace talvik {
 namespace {
 
-/// Write-back starts after this much, so that it overlaps with the reading of further events.
-constexpr uint64_t kWriteBackSize = 8 << 20;
-
 std::atomic<int64_t> open_descriptor_count = 0;
 
 }  // namespace
@@ -25,10 +22,7 @@ void OutputFile::append_bytes(ByteView bytes) {
     rest = rest.subspan(std::max<ssize_t>(count, 0));
   }
   size_ += bytes.size();
-  for (; submitted_size_ + kWriteBackSize <= size_; submitted_size_ += kWriteBackSize) {
-    sync_file_range(descriptor_, static_cast<off_t>(submitted_size_), kWriteBackSize,
-                    SYNC_FILE_RANGE_WRITE);
-  }
+  write_back_.advance_to(descriptor_, size_);
   if (open_descriptor_count > sysconf(_SC_OPEN_MAX) / 4) check_call(close_descriptor(), "close ");
 }
 
@@ -49,6 +43,7 @@ void OutputFile::open_descriptor() {
 
 bool OutputFile::close_descriptor() {
   if (descriptor_ < 0) return true;
+  write_back_.wait_for_thread();
   --open_descriptor_count;
   return close(std::exchange(descriptor_, -1)) == 0;
 }

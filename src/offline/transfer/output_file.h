@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/types.h"
+#include "base/write_back.h"
 
 namespace talvik {
 
@@ -32,7 +33,7 @@ class OutputFile {
   int descriptor_ = -1;
   bool is_created_ = false;
   uint64_t size_ = 0;
-  uint64_t submitted_size_ = 0;  ///< The kernel has been told to write this much to the disk.
+  WriteBack write_back_;
 };
 
 /// Creates `path` with `contents`, and syncs and closes it.

@@ -168,10 +168,8 @@ std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledge
   return files;
 }
 
-void read_all_events(const StreamFile& file) {
-  const std::unique_ptr<EventReader> reader = file.open_events();
-  while (reader->read_event()) {
-  }
+void read_all_events(const StreamFile& file, std::optional<uint32_t> expected_adler32 = {}) {
+  file.verify_events(expected_adler32, [](const StoredEvent& /*event*/) {});
 }
 
 /// Reads every stream file of a block, and compares it with the manifest, which was written after
@@ -207,7 +205,8 @@ std::vector<FileStamp> verify_published_block(const RunDirectory& directory, con
       throw std::runtime_error(fmt::format("{} does not list stream={} of run={}",
                                            manifest_path.string(), stream, run.start.run));
     }
-    verify_file(path, [&] { read_all_events(*directory.open_file(listed, *entry)); });
+    verify_file(path,
+                [&] { read_all_events(*directory.open_file(listed, *entry), entry->adler32); });
   }
   return files;
 }

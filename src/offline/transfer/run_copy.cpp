@@ -6,8 +6,10 @@
 #include <set>
 
 #include "base/paths.h"
+#include "ledger/selection_version.h"
 #include "offline/audit/report.h"
 #include "offline/reader/events/segment_reader.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "offline/reader/ledger.h"
 #include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/parallel.h"
@@ -99,10 +101,23 @@ void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& write
   });
 }
 
+void copy_histograms(const Dataset& source, const Ledger& ledger, RunNumber run,
+                     const NodeWriter& writer) {
+  if (!has_histograms(ledger.read_run_header(run).menus.menu.version)) return;
+  HistogramCopies copies(source.list_archives(), run, {0, UINT32_MAX});
+  for (const uint32_t block : copies.list_blocks()) {
+    const HistogramSet set = copies.sum_blocks({block, block + uint64_t{1}}, kAllHistograms);
+    if (set.blocks.empty()) continue;
+    writer.write_bytes(fs::path(get_histogram_directory(run)) / format_histogram_file_name(block),
+                       encode_histogram_file(run, block, set.layout, set.sums));
+  }
+}
+
 void copy_run(const Dataset& source, const Ledger& ledger, RunNumber run,
               const fs::path& destination) {
   create_durable_directories(destination);
   copy_run_records(source, ledger, run, destination);
+  copy_histograms(source, ledger, run, create_writer(destination, {Role::kStorage, 0}));
   for (const auto& [node, files] : source.storage_nodes) {
     if (ledger.get_summary().get_storage_node(node).down) continue;
     copy_segments(*files, run, create_writer(destination, {Role::kStorage, node}));
@@ -165,11 +180,12 @@ nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs
 std::array<Command, 2> create_prune_commands(const fs::path& copy, RunNumber run) {
   const Destination destination = create_destination(copy);
   const RunIndex index = Ledger(open_data_directory(copy)).read_run_index(run);
-  const DeletionReceipt receipt{.run = run,
-                                .run_id = compute_run_id(index.start),
-                                .destinations = {destination.id},
-                                .end_block = static_cast<uint32_t>(index.luminosity_blocks.size()),
-                                .event_count = index.counts.accepted + index.counts.incomplete};
+  const DeletionReceipt receipt{
+      .run = run,
+      .run_id = compute_run_id(index.start),
+      .destinations = {destination.id},
+      .end_block = static_cast<uint32_t>(index.luminosity_blocks.size()),
+      .event_count = index.counts.accepted + index.counts.incomplete + index.counts.reduced};
   // The ledger gets no path, because the next copy to the same path has another identity.
   return {Command{.kind = Command::kAddDestination, .destination = {destination.id}},
           Command{.kind = Command::kPrune,

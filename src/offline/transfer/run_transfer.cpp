@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "ledger/selection_version.h"
+#include "offline/transfer/histogram_transfer.h"
 #include "offline/transfer/records_transfer.h"
 #include "offline/transfer/timing_flags.h"
 
@@ -15,6 +17,10 @@ constexpr Duration kMinLockTimeout = 15s;
 constexpr int kLockTimeoutFactor = 2;
 constexpr uint32_t kMaxExpiryCount = 3;
 constexpr size_t kMaxCommentSize = 500;
+/// The last histogram reports of a luminosity block follow its end by about a second. Only the
+/// latest blocks wait for them, and the records' job adds whatever comes later.
+constexpr Duration kHistogramTimeout = 3s;
+constexpr size_t kRecentBlockCount = 2;
 
 bool is_loss_recorded(const Ledger& ledger, RunNumber run, uint32_t block) {
   const std::vector<EventLoss>& losses = ledger.get_summary().losses;
@@ -97,6 +103,11 @@ void RunTransfer::check_skipped_run() {
     context_.report_error(
         fmt::format("run={} was pruned by another process, and is not complete at {}", run_,
                     directory.get_destination().path.string()));
+  }
+  for (const RemoteDestination& remote : context_.remotes) {
+    if (remote.is_complete(directories_.front())) continue;
+    context_.report_error(fmt::format(
+        "run={} was pruned by another process, and is not complete at {}", run_, remote.get_url()));
   }
 }
 
@@ -196,6 +207,7 @@ void RunTransfer::open_directories() {
     const std::vector<uint32_t> blocks = directory.list_blocks();
     if (!blocks.empty()) preexisting_end_ = std::max(preexisting_end_, blocks.back() + 1);
   }
+  for (const RemoteDestination& remote : context_.remotes) remote.claim_run(directories_.front());
   next_block_ = checked_count_ = pruned_count_;
   locks_.emplace(directories_.front());
 }
@@ -302,7 +314,9 @@ bool RunTransfer::advance_blocks() {
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     auto& [block, job] = *entry;
     // A job can fail after it has published its manifests.
-    const bool trusts_manifests = block >= preexisting_end_ && job.failure_count == 0;
+    // An upload follows them too.
+    const bool trusts_manifests =
+        block >= preexisting_end_ && job.failure_count == 0 && context_.remotes.empty();
     if (!job.future.valid() &&
         (block < pruned_count_ ||
          (!is_pruning_ && (job.result || (trusts_manifests && has_manifests(block)))))) {
@@ -327,18 +341,26 @@ bool RunTransfer::advance_blocks() {
 void RunTransfer::start_block_job(uint32_t block, Job& job) {
   TransferOptions options = options_;
   if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
+  const bool is_recent = block + kRecentBlockCount >= index_->luminosity_blocks.size();
+  const Duration histogram_timeout = is_recent && job.failure_count == 0 ? kHistogramTimeout : 0ns;
   start_job(job, {get_partial_block_name(block) + "."},
-            [this, block, options, source = context_.source, ledger = context_.ledger,
-             description = describe_block(*index_, block)] {
+            [this, block, options, histogram_timeout, source = context_.source,
+             ledger = context_.ledger, description = describe_block(*index_, block)] {
               // BatchFinder also looks on other nodes, so most relocations need not be read.
               const RunIndex header =
                   ledger->read_run_header(run_, description.block.interval.first_event);
               ExpectedLuminosityBlock expected = read_expected_block(*ledger, header, description);
               expected.timing_flags =
                   read_timing_flags(source, *ledger, header, description.block.interval);
+              if (has_histograms(description.menus.menu.version)) {
+                transfer_histograms(source, run_, {&description.block.interval, 1}, directories_,
+                                    histogram_timeout);
+              }
               JobResult result = transfer_block(source, expected, directories_, options);
               result.is_recovered = !result.was_written && is_loss_recorded(*ledger, run_, block) &&
                                     is_block_readable(source, expected);
+              for (const RemoteDestination& remote : context_.remotes)
+                remote.mirror_block(directories_.front(), block);
               return result;
             });
 }
@@ -417,8 +439,17 @@ bool RunTransfer::verify_records(bool is_retirement) {
     start_job(records_job_, {kPartialRecordsName, kPartialBlockPrefix},
               [this, options = options_, source = context_.source, ledger = context_.ledger,
                is_retirement] {
-                return transfer_records(source, *ledger, *index_, directories_, options,
-                                        is_retirement);
+                if (has_histograms(index_->menus.menu.version)) {
+                  std::vector<TriggerInterval> blocks;
+                  for (const LuminositySummary& block : index_->luminosity_blocks)
+                    blocks.push_back(block.interval);
+                  transfer_histograms(source, run_, blocks, directories_, 0ns);
+                }
+                JobResult result = transfer_records(source, *ledger, *index_, directories_, options,
+                                                    is_retirement);
+                for (const RemoteDestination& remote : context_.remotes)
+                  remote.mirror_records(directories_.front());
+                return result;
               });
   }
   return records_job_.result.has_value();
@@ -480,14 +511,19 @@ DeletionReceipt RunTransfer::create_receipt() const {
   for (const Destination& destination : context_.destinations) {
     receipt.destinations.push_back(destination.id);
   }
+  for (const RemoteDestination& remote : context_.remotes)
+    receipt.destinations.push_back(remote.get_id());
   return receipt;
 }
 
 bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs) {
   command.run = run_;
   command.comment = command.kind == Command::kRetireRun ? "records verified at" : "verified at";
-  for (const std::filesystem::path& destination : options_.destinations) {
-    const std::string path = std::filesystem::absolute(destination);
+  std::vector<std::string> paths;
+  for (const std::filesystem::path& destination : options_.destinations)
+    paths.push_back(std::filesystem::absolute(destination));
+  for (const RemoteDestination& remote : context_.remotes) paths.push_back(remote.get_url());
+  for (const std::string& path : paths) {
     if (command.comment.size() + path.size() < kMaxCommentSize) command.comment += " " + path;
   }
   if (options_.is_redundant) command.comment += " --redundant";
@@ -499,6 +535,8 @@ bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs
       directory.check_claim();
       directory.get_destination().check_pruned_runs(context_.ledger->get_summary(), options_);
     }
+    for (const RemoteDestination& remote : context_.remotes)
+      remote.check_claim(directories_.front());
     Time expiry_time = kNever;
     for (Job* job : jobs) {
       discard_stale_result(*job);

@@ -6,6 +6,7 @@
 
 #include "offline/reader/run_index_reader.h"
 #include "offline/transfer/luminosity_block_transfer.h"
+#include "offline/transfer/remote_destination.h"
 
 namespace talvik {
 
@@ -13,7 +14,8 @@ inline constexpr Duration kTransferRetryInterval = 2s;
 /// How long a committed ledger entry may take to reach the archive of any storage node.
 inline constexpr Duration kArchiveTimeout = 30s;
 
-/// What the runs of one transfer share. Jobs use only `notify_job_end`, and copy the rest.
+/// What the runs of one transfer share. Jobs use only `notify_job_end` and `remotes`, and copy the
+/// rest.
 struct TransferContext {
   Dataset source;
   TransferOptions options;
@@ -21,6 +23,7 @@ struct TransferContext {
   LedgerSummary initial_summary;  ///< What it has pruned is no work of this transfer.
   size_t running_job_count = 0;
   std::vector<Destination> destinations;            ///< Empty until they are checked and recorded.
+  std::vector<RemoteDestination> remotes;           ///< Set with `destinations`.
   Duration longest_job_duration{};                  ///< Of the blocks that succeeded.
   std::map<RunNumber, uint32_t> unreported_counts;  ///< The TransferProgress that is to be sent.
   std::deque<Command> pending_reports;              ///< Commands that only inform the cluster.

@@ -155,6 +155,15 @@ class Transfer {
             error.what()));
       }
     }
+    // The servers' copies are checked too, and repaired from the verified directory.
+    const ClaimedDirectory directory(context_.destinations.front(), index.start);
+    for (const RemoteDestination& remote : context_.remotes) {
+      remote.claim_run(directory);
+      for (const uint32_t block : directory.list_blocks()) {
+        if (is_pruned || block < pruned_count) remote.mirror_block(directory, block);
+      }
+      if (is_pruned) remote.mirror_records(directory);
+    }
   }
 
   void verify_pruned_run(const ClaimedDirectory& directory, const RunIndex& run) const {
@@ -194,6 +203,10 @@ class Transfer {
     context_.try_step([&] {
       for (const Destination& destination : context_.destinations)
         is_wrong |= destination.is_contradicted_by(summary->destinations);
+      for (const RemoteDestination& remote : context_.remotes) {
+        const auto* known = summary->destinations.find_by_path(remote.get_url());
+        is_wrong |= known != nullptr && known->id != remote.get_id();
+      }
     });
     return is_wrong;
   }
@@ -244,12 +257,26 @@ class Transfer {
     const TransferOptions& options = context_.options;
     std::vector<Destination> destinations =
         open_destinations(options, context_.ledger->get_summary().destinations);
+    std::vector<RemoteDestination> remotes;
+    std::vector<Command> commands;
+    for (const std::string& url : options.remote_urls) {
+      remotes.push_back(
+          RemoteDestination::open(url, options, context_.ledger->get_summary().destinations));
+      const auto same = std::ranges::find(destinations, remotes.back().get_id(), &Destination::id);
+      if (same != destinations.end()) {
+        throw InputError(fmt::format("{} and {} have one identity, so they are not two copies", url,
+                                     same->path.string()));
+      }
+      commands.push_back(remotes.back().create_add_command());
+    }
     for (const Destination& destination : destinations) {
       if (options.is_new_destination)
         destination.accept_removed_runs(context_.ledger->get_summary());
       destination.check_pruned_runs(context_.ledger->get_summary(), options);
       update_completions(destination, *context_.ledger, options);
-      Command command = destination.create_add_command();
+      commands.push_back(destination.create_add_command());
+    }
+    for (Command& command : commands) {
       command.force = options.is_new_destination;
       if (options.follow) {
         command.destination.followed_runs = {options.first_run, options.last_run + uint64_t{1}};
@@ -261,6 +288,7 @@ class Transfer {
       }
     }
     context_.destinations = std::move(destinations);
+    context_.remotes = std::move(remotes);
   }
 
   void poll_ledger() {

@@ -1,4 +1,5 @@
-// `talvik transfer`: moves the luminosity blocks of runs to destinations (docs/transfer.md).
+// `talvik transfer`: moves the luminosity blocks of runs to destinations
+// (docs/reference/transfer.md).
 #pragma once
 
 #include <functional>
@@ -14,6 +15,7 @@ inline constexpr const char* kNewDestinationAdvice =
 
 struct TransferOptions {
   std::vector<std::filesystem::path> destinations;
+  std::vector<std::string> remote_urls;  ///< Each gets the files of the first of `destinations`.
   RunNumber first_run = 1;
   RunNumber last_run = UINT32_MAX;
   /// Waits for further blocks and runs, and repeats what fails. Without it, the transfer covers
@@ -52,6 +54,9 @@ struct TransferOptions {
   std::function<std::optional<uint64_t>()> get_committed_sequence;
   std::function<void(const std::string&)> print_progress;  ///< Called on several threads.
   std::function<void(const std::string&)> print_error;
+
+  /// True unless a server or `is_redundant` provides the second copy.
+  bool needs_two_disks() const { return !is_redundant && remote_urls.empty(); }
 };
 
 /// Returns true if all work is done, and false if an error was printed for a part of it. Throws

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "format/fragment.h"
 #include "wire/menu_messages.h"
 
 namespace talvik {
+
+struct HistogramLayout;
 
 /// Locates one fragment in the event memory of a SelectionPool.
 struct FragmentLocation {
@@ -38,6 +41,17 @@ struct Verdict {
   Bytes products;        ///< See parse_products.
   bool error = false;    ///< The selection failed, threw, crashed or exceeded its timeout.
   std::string conditions_version;  ///< Empty if the selection reported none.
+  Bytes fills;                     ///< See write_fill. Empty with `error`.
+};
+
+/// Every event of the earlier runs, and of the lower luminosity blocks of `run`, has its outcome.
+struct alignas(8) RunProgress {
+  static constexpr uint32_t kAllBlocks = UINT32_MAX;  ///< The run has stopped.
+  RunNumber run = 0;
+  uint32_t block_count = 0;
+  auto operator<=>(const RunProgress&) const = default;
+
+  bool has_run_ended(RunNumber other) const { return *this >= RunProgress{other, kAllBlocks}; }
 };
 
 struct WorkerUsage {
@@ -70,6 +84,13 @@ class SelectionPool {
   virtual const SelectionStatus& get_status() const = 0;
   /// Has no paths unless the selection has been ready.
   virtual SelectionDescription get_description(uint64_t selection_id) const = 0;
+  /// Null unless the selection has been ready, and has booked something.
+  virtual std::shared_ptr<const HistogramLayout> get_histogram_layout(
+      uint64_t /*selection_id*/) const {
+    return nullptr;
+  }
+  /// Lets the selections hear of the ends of luminosity blocks and runs.
+  virtual void set_progress(RunProgress /*progress*/) {}
   virtual WorkerUsage get_usage() const { return {}; }
   /// The slots of the first requested selection, busy ones included; 0 unless it is ready.
   virtual uint32_t get_slot_count() const = 0;

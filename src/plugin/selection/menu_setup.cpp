@@ -97,13 +97,14 @@ bool is_menu_outdated(const MenuReport& menu) {
 
 WorkerPoolSettings make_pool_settings(const Config& config, uint16_t filter) {
   const std::filesystem::path& directory = config.nodes.at({Role::kFilter, filter}).data_directory;
-  return {.selection = config.selection,
+  return {.selection = get_filter_selection(config, filter),
           .settings_hash = make_menu_request(config).compute_settings_hash(),
           .source_count = config.cluster.readouts,
           .filter_index = filter,
           .memory_size = config.filter.memory,
           .resident_memory_size = get_resident_memory(config, filter),
-          .cache_directory = directory / "selections"};
+          .cache_directory = directory / "selections",
+          .playback = config.playback};
 }
 
 void check_selection_library(const Config& config) {

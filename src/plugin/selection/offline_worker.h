@@ -4,7 +4,14 @@
 
 namespace talvik {
 
-/// Selects one event at a time in a talvik-selection-worker, so that the selection is loaded
+struct OfflineEvent {
+  talvik_trigger trigger{};
+  uint32_t luminosity_block = 0;
+  /// One view for each source, with a null pointer if that is masked.
+  std::span<const ByteView> payloads;
+};
+
+/// Selects events in order in one talvik-selection-worker, so that the selection is loaded
 /// exactly as on a filter. It has no timeouts.
 class OfflineWorker {
  public:
@@ -13,14 +20,18 @@ class OfflineWorker {
                 std::vector<std::string> files = {});
 
   const SelectionDescription& get_description() const { return description_; }
-  /// `payloads` has one view for each source, with a null pointer if that is masked. An event that
-  /// crashes the worker gets Verdict::error. Throws InputError if the next worker does not start.
-  Verdict select_event(const talvik_trigger& trigger, uint32_t luminosity_block,
-                       std::span<const ByteView> payloads);
+  /// Calls `handle_verdict` for each of `events`, in order. An event that crashes the worker gets
+  /// Verdict::error. Throws InputError if the next worker does not start.
+  void select_events(std::span<const OfflineEvent> events,
+                     const std::function<void(size_t index, const Verdict&)>& handle_verdict);
 
  private:
   void start_process();
-  void write_event(const talvik_trigger& trigger, std::span<const ByteView> payloads);
+  /// Returns a result for each of `events`. Those that a failed worker did not decide are
+  /// abandoned.
+  std::vector<EventResult> run_events(std::span<const OfflineEvent> events);
+  /// Returns the end of the event, whose table of fragments starts at `offset`.
+  size_t write_event(const OfflineEvent& event, size_t offset);
   void wait_for_worker();
 
   SealedLibrary library_;

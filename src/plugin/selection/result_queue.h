@@ -19,7 +19,10 @@ struct SubmittedJob {
 class ResultQueue {
  public:
   void add_result(const std::shared_ptr<SubmittedJob>& job, EventResult result) {
-    if (job->results.empty()) jobs_.push_back(job);
+    if (job->results.empty()) {
+      jobs_.push_back(job);
+      job->results.swap(spare_results_);
+    }
     job->results.push_back(std::move(result));
   }
 
@@ -30,12 +33,16 @@ class ResultQueue {
     while (!jobs_.empty()) {
       const std::shared_ptr<SubmittedJob> job = std::move(jobs_.front());
       jobs_.pop_front();
-      job->callback(std::exchange(job->results, {}), now);
+      std::vector<EventResult> results = std::exchange(job->results, {});
+      job->callback(results, now);
+      results.clear();
+      spare_results_ = std::move(results);
     }
   }
 
  private:
   std::deque<std::shared_ptr<SubmittedJob>> jobs_;
+  std::vector<EventResult> spare_results_;  // Empty. It keeps its capacity for the next job.
 };
 
 }  // namespace talvik

@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "base/assert.h"
+#include "plugin/plugin_library.h"
 #include "plugin/selection/worker_protocol.h"
 
 namespace talvik {
@@ -19,7 +20,7 @@ namespace {
 constexpr size_t kChunkSize = 64 << 10;
 constexpr off_t kMaxLibrarySize = off_t{2000} << 20;
 
-LibraryDigest read_library(const std::filesystem::path& path,
+LibraryDigest read_library(const std::filesystem::path& path, bool is_script,
                            const std::function<void(ByteView)>& consume) {
   const auto check = [&](bool is_valid, const char* defect = nullptr) {
     if (is_valid) return;
@@ -32,9 +33,9 @@ LibraryDigest read_library(const std::filesystem::path& path,
   check(S_ISREG(status.st_mode), "it is not a regular file");
   check(status.st_size <= kMaxLibrarySize, "it exceeds 2000 MiB");
   Bytes chunk(kChunkSize);
-  check(pread(file.get(), chunk.data(), SELFMAG, 0) == SELFMAG &&
-            std::memcmp(chunk.data(), ELFMAG, SELFMAG) == 0,
-        "it is not an ELF shared library");
+  check(is_script || (pread(file.get(), chunk.data(), SELFMAG, 0) == SELFMAG &&
+                      std::memcmp(chunk.data(), ELFMAG, SELFMAG) == 0),
+        "it is not an ELF shared library, and its name does not end with .py");
   const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> hash(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   bool is_hashed = hash && EVP_DigestInit_ex(hash.get(), EVP_sha256(), nullptr) == 1;
   while (const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), chunk.data(), chunk.size()))) {
@@ -54,12 +55,12 @@ SealedLibrary::SealedLibrary(std::filesystem::path path, const std::filesystem::
     : path_(std::move(path)),
       file_(memfd_create("talvik-selection", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
   check_system_call(static_cast<bool>(file_), "memfd_create");
-  digest_ = read_library(copy_path, [this](ByteView chunk) {
+  digest_ = read_library(copy_path, is_python_script(path_), [this](ByteView chunk) {
     check_system_call(write(file_.get(), chunk.data(), chunk.size()) == std::ssize(chunk),
                       "write to a memfd");
     original_size_ += chunk.size();
   });
-  expand_origin();
+  if (!is_python_script(path_)) expand_origin();
   check_system_call(fcntl(file_.get(), F_ADD_SEALS,
                           F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE) == 0,
                     "sealing of a memfd");
@@ -97,7 +98,7 @@ Bytes SealedLibrary::read_original_bytes() const {
 }
 
 LibraryDigest compute_library_digest(const std::filesystem::path& path) {
-  return read_library(path, [](ByteView) {});
+  return read_library(path, is_python_script(path), [](ByteView) {});
 }
 
 }  // namespace talvik

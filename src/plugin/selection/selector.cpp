@@ -31,14 +31,6 @@ std::string describe_exception(std::string_view function_name) {
   }
 }
 
-/// Returns the highest fired path plus 1, or 0 if there is none.
-size_t find_end_path(const PathBits& bits) {
-  for (size_t word = bits.size(); word-- > 0;) {
-    if (bits[word] != 0) return 64 * word + std::bit_width(bits[word]);
-  }
-  return 0;
-}
-
 std::vector<std::string> copy_path_names(const char* const* names, uint32_t count, size_t max_count,
                                          const std::filesystem::path& plugin) {
   check_plugin_table(count >= 1 && count <= max_count, plugin,
@@ -55,7 +47,7 @@ std::vector<std::string> copy_path_names(const char* const* names, uint32_t coun
 }
 
 PluginInstance create_instance(const talvik_selection_plugin& table,
-                               const SelectionContext& settings) {
+                               const SelectionContext& settings, HistogramRegistry& /*registry*/) {
   const talvik_plugin_context context{.parameters = settings.parameters.c_str(),
                                       .source_count = settings.source_count,
                                       .node_index = settings.filter_index,
@@ -64,10 +56,11 @@ PluginInstance create_instance(const talvik_selection_plugin& table,
 }
 
 PluginInstance create_instance(const talvik_selection_plugin_v2& table,
-                               const SelectionContext& settings) {
-  const talvik_selection_context context{
+                               const SelectionContext& settings, HistogramRegistry& registry) {
+  talvik_selection_context context{
       sizeof context,        settings.source_count,         settings.parameters.c_str(),
       settings.filter_index, settings.is_offline ? 1U : 0U, sizeof(talvik_event)};
+  registry.connect_context(context);
   return call_plugin_create(table.name, std::bind_front(table.create, &context), table.destroy);
 }
 
@@ -77,7 +70,8 @@ SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
   if (const void* found = find_plugin_table<talvik_selection_plugin_v2>(
           library_path, "talvik_get_selection_plugin_v2", TALVIK_ABI_VERSION_2)) {
     const auto plugin = copy_sized_table<talvik_selection_plugin_v2>(found, library_path);
-    check_plugin_table(plugin.select != nullptr, library_path, "select must not be NULL");
+    check_plugin_table(plugin.select != nullptr || plugin.submit != nullptr, library_path,
+                       "select must not be NULL without submit");
     table = plugin;
     description = {copy_text(plugin.name, "name", library_path),
                    copy_text(plugin.version, "version", library_path)};
@@ -101,6 +95,11 @@ SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
       copy_path_names(plugin.path_names, plugin.path_count, kMaskPathCount, library_path)};
 }
 
+bool SelectionPlugin::is_asynchronous() const {
+  const auto* plugin = std::get_if<talvik_selection_plugin_v2>(&table);
+  return plugin != nullptr && plugin->submit != nullptr;
+}
+
 PathList list_fired_paths(const PathBits& bits, size_t path_count) {
   PathList paths;
   for (size_t word = 0; word < count_path_words(path_count); ++word)
@@ -110,8 +109,18 @@ PathList list_fired_paths(const PathBits& bits, size_t path_count) {
 
 Selector::Selector(SelectionPlugin plugin, const SelectionContext& context)
     : plugin_(std::move(plugin)),
-      instance_(std::visit([&](const auto& table) { return create_instance(table, context); },
-                           plugin_.table)) {
+      playback_(context.playback),
+      instance_(
+          std::visit([&](const auto& table) { return create_instance(table, context, registry_); },
+                     plugin_.table)) {
+  describe_instance();
+  const std::vector<std::string>& path_names = plugin_.description.path_names;
+  const std::string defect = registry_.end_booking(path_names);
+  check_plugin_table(defect.empty(), plugin_.description.name, defect);
+  output_.emplace(path_names.size(), registry_);
+}
+
+void Selector::describe_instance() {
   const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
   if (table == nullptr || table->describe == nullptr) return;
   talvik_selection_description description{sizeof description, table->path_count, table->path_names,
@@ -124,7 +133,8 @@ Selector::Selector(SelectionPlugin plugin, const SelectionContext& context)
 
 bool Selector::declares_fork_safety() const {
   const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
-  return table != nullptr && table->reinitialize_after_fork != nullptr;
+  return table != nullptr && table->reinitialize_after_fork != nullptr &&
+         table->register_memory == nullptr;
 }
 
 void Selector::reinitialize_after_fork() {
@@ -137,14 +147,29 @@ void Selector::reinitialize_after_fork() {
       fmt::format("reinitialize_after_fork returned {} {}", status, get_plugin_error()));
 }
 
+void Selector::register_memory(ByteView memory) {
+  const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
+  if (table == nullptr || table->register_memory == nullptr) return;
+  const int status = table->register_memory(instance_.get(), memory.data(), memory.size(),
+                                            plugin_error_.data(), plugin_error_.size() - 1);
+  check_plugin_table(status == TALVIK_OK, plugin_.description.name,
+                     fmt::format("register_memory returned {} {}", status, get_plugin_error()));
+}
+
 std::string_view Selector::get_plugin_error() const {
   return {plugin_error_.data(), strnlen(plugin_error_.data(), plugin_error_.size())};
+}
+
+std::pair<RunNumber, uint32_t> Selector::get_plugin_block(RunNumber run,
+                                                          uint32_t luminosity_block) const {
+  if (!playback_) return {run, luminosity_block};
+  return {playback_->run, playback_->get_original_block(luminosity_block)};
 }
 
 bool Selector::needs_conditions(const talvik_event& event) const {
   const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
   return table != nullptr && table->load_conditions != nullptr &&
-         loaded_block_ != std::pair(event.run, event.luminosity_block);
+         loaded_block_ != get_plugin_block(event.run, event.luminosity_block);
 }
 
 bool Selector::load_conditions(const talvik_event& event) {
@@ -153,7 +178,8 @@ bool Selector::load_conditions(const talvik_event& event) {
   conditions_version_.clear();
   last_error_.clear();
   plugin_error_[0] = '\0';
-  talvik_conditions conditions{sizeof conditions, event.run, event.luminosity_block};
+  const auto [run, luminosity_block] = get_plugin_block(event.run, event.luminosity_block);
+  talvik_conditions conditions{sizeof conditions, run, luminosity_block};
   try {
     const int status = std::get<talvik_selection_plugin_v2>(plugin_.table)
                            .load_conditions(instance_.get(), &conditions, plugin_error_.data(),
@@ -162,13 +188,13 @@ bool Selector::load_conditions(const talvik_event& event) {
                                    strnlen(conditions.version, sizeof conditions.version));
     if (status != TALVIK_OK) {
       last_error_ = fmt::format("load_conditions returned {} for luminosity_block={}: {}", status,
-                                event.luminosity_block, get_plugin_error());
+                                luminosity_block, get_plugin_error());
     } else if (!is_valid_conditions_version(version)) {
       last_error_ = fmt::format(
           "load_conditions must report a version of at most {} printable ASCII characters",
           kMaxConditionsVersionSize);
     } else {
-      loaded_block_ = {event.run, event.luminosity_block};
+      loaded_block_ = {run, luminosity_block};
       // An empty string means that no conditions are loaded, and is never recorded.
       conditions_version_ = version.empty() ? "(unversioned)" : version;
     }
@@ -178,82 +204,68 @@ bool Selector::load_conditions(const talvik_event& event) {
   return loaded_block_.has_value();
 }
 
-bool Selector::call_select(const talvik_event& event, PathBits& bits) {
-  const size_t path_count = plugin_.description.path_names.size();
-  bits.fill(0);
-  products_.clear();
-  product_data_size_ = product_count_ = 0;
-  last_error_.clear();
-  plugin_error_[0] = '\0';
+talvik_event Selector::get_plugin_event(talvik_event event) const {
+  std::tie(event.run, event.luminosity_block) = get_plugin_block(event.run, event.luminosity_block);
+  return event;
+}
+
+bool Selector::call_select(talvik_event event, PathBits& bits) {
+  event = get_plugin_event(event);
+  talvik_selection_output* output = output_->begin_event(bits);
+  const auto select = Overloaded{[&](const talvik_selection_plugin& table) {
+                                   return table.select(instance_.get(), &event, bits.data());
+                                 },
+                                 [&](const talvik_selection_plugin_v2& table) {
+                                   return table.select(instance_.get(), &event, output);
+                                 }};
   try {
-    const int status = call_plugin(event, bits);
-    const size_t end_path = find_end_path(bits);
-    if (status != TALVIK_OK && last_error_.empty()) {
-      last_error_ = fmt::format("select returned {} {}", status, get_plugin_error());
-    } else if (end_path > path_count) {
-      // Ignoring the bit could reject a good event.
-      set_path_error(end_path - 1);
-    } else if (!parse_products(products_)) {
-      last_error_ = "select repeated a product's name";
-    }
+    last_error_ = output_->end_event(std::visit(select, plugin_.table));
   } catch (...) {
     last_error_ = describe_exception("select");
   }
   return last_error_.empty();
 }
 
-int Selector::call_plugin(const talvik_event& event, PathBits& bits) {
-  if (const auto* table = std::get_if<talvik_selection_plugin>(&plugin_.table)) {
-    return table->select(instance_.get(), &event, bits.data());
-  }
-  const talvik_selection_output original{
-      .struct_size = sizeof original,
-      .path_count = static_cast<uint32_t>(plugin_.description.path_names.size()),
-      .path_bits = bits.data(),
-      .add_product = add_product,
-      .error = plugin_error_.data(),
-      .error_capacity = plugin_error_.size() - 1,
-      .host = this,
-      .report_undeclared_path = [](talvik_selection_output* output, uint32_t path) {
-        static_cast<Selector*>(output->host)->set_path_error(path);
-      }};
-  talvik_selection_output output = original;
-  const int status =
-      std::get<talvik_selection_plugin_v2>(plugin_.table).select(instance_.get(), &event, &output);
-  // With another `path_count` or `path_bits`, a fired path could be missing from `bits`.
-  static_assert(std::has_unique_object_representations_v<talvik_selection_output>);
-  if (std::memcmp(&output, &original, sizeof output) != 0)
-    last_error_ = "select changed a field of its talvik_selection_output";
-  return status;
+void Selector::submit_events(std::span<const talvik_event* const> events,
+                             std::span<talvik_selection_output* const> outputs) {
+  std::get<talvik_selection_plugin_v2>(plugin_.table)
+      .submit(instance_.get(), events.data(), outputs.data(), events.size());
 }
 
-void Selector::set_path_error(size_t path) {
-  last_error_ = fmt::format("select fired path={}, but path_count={}", path,
-                            plugin_.description.path_names.size());
+bool Selector::has_end_callbacks() const {
+  const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
+  return table != nullptr && (table->end_block != nullptr || table->end_run != nullptr);
 }
 
-int Selector::add_product(talvik_selection_output* output, const char* name, const void* data,
-                          size_t size) {
-  Selector& selector = *static_cast<Selector*>(output->host);
-  const ProductView product{name != nullptr ? name : "", {static_cast<const uint8_t*>(data), size}};
-  if (!is_valid_product_name(product.name)) {
-    selector.last_error_ = fmt::format("product name=\"{:.80}\" is invalid", product.name);
-  } else if (data == nullptr && size > 0) {
-    selector.last_error_ = fmt::format("product {} has size={}, but data=NULL", product.name, size);
-  } else if (size > kMaxProductDataSize - selector.product_data_size_) {
-    selector.last_error_ =
-        fmt::format("product {} of size={} exceeds the event's limit of {} bytes", product.name,
-                    size, kMaxProductDataSize);
-  } else if (selector.product_count_ == kMaxProductCount) {
-    selector.last_error_ = fmt::format("product {} exceeds the event's limit of {} products",
-                                       product.name, kMaxProductCount);
-  } else {
-    append_product(selector.products_, product);
-    selector.product_data_size_ += size;
-    ++selector.product_count_;
-    return TALVIK_OK;
+void Selector::end_block(RunNumber run, uint32_t luminosity_block) {
+  std::tie(run, luminosity_block) = get_plugin_block(run, luminosity_block);
+  const auto callback = std::get<talvik_selection_plugin_v2>(plugin_.table).end_block;
+  call_end_callback(fmt::format("end_block of luminosity_block={}", luminosity_block), [&] {
+    return callback == nullptr ? TALVIK_OK
+                               : callback(instance_.get(), run, luminosity_block,
+                                          plugin_error_.data(), plugin_error_.size() - 1);
+  });
+}
+
+void Selector::end_run(RunNumber run) {
+  run = get_plugin_block(run, 0).first;
+  const auto callback = std::get<talvik_selection_plugin_v2>(plugin_.table).end_run;
+  call_end_callback("end_run", [&] {
+    return callback == nullptr
+               ? TALVIK_OK
+               : callback(instance_.get(), run, plugin_error_.data(), plugin_error_.size() - 1);
+  });
+}
+
+void Selector::call_end_callback(std::string_view name, const std::function<int()>& function) {
+  last_error_.clear();
+  plugin_error_[0] = '\0';
+  try {
+    if (const int status = function(); status != TALVIK_OK)
+      last_error_ = fmt::format("{} returned {} {}", name, status, get_plugin_error());
+  } catch (...) {
+    last_error_ = describe_exception(name);
   }
-  return TALVIK_FAILED;
 }
 
 Verdict Selector::select_event(const talvik_event& event) {
@@ -261,8 +273,9 @@ Verdict Selector::select_event(const talvik_event& event) {
   if (needs_conditions(event) && !load_conditions(event)) return {.error = true};
   if (!call_select(event, bits)) return {.error = true, .conditions_version = conditions_version_};
   return {.fired_paths = list_fired_paths(bits, plugin_.description.path_names.size()),
-          .products = products_,
-          .conditions_version = conditions_version_};
+          .products = output_->get_products(),
+          .conditions_version = conditions_version_,
+          .fills = {output_->get_fills().begin(), output_->get_fills().end()}};
 }
 
 }  // namespace talvik

@@ -10,11 +10,6 @@ void TaskQueue::write_position(uint32_t position, TaskIndex task) {
   cells_[position % kCapacity].store({position, task, kUnclaimed}, std::memory_order_release);
 }
 
-void TaskQueue::publish_tasks(uint32_t first_position, uint32_t end_position) {
-  end_position_ = end_position;
-  wake_consumers(end_position - first_position);
-}
-
 // std::atomic::wait is private to one process, so the futex is used directly.
 void TaskQueue::wake_consumers(uint32_t count) {
   syscall(SYS_futex, &end_position_, FUTEX_WAKE, count);
@@ -38,8 +33,11 @@ std::optional<TaskIndex> TaskQueue::claim_task(SlotIndex slot) {
   return std::nullopt;
 }
 
-void TaskQueue::wait_for_task() {
-  syscall(SYS_futex, &end_position_, FUTEX_WAIT, claim_position_.load(), nullptr);
+void TaskQueue::wait_for_task(bool awaits_progress) {
+  // `progress` is not the futex, so its wake-up may come just before the wait.
+  constexpr timespec kProgressTimeout{0, 250'000'000};
+  syscall(SYS_futex, &end_position_, FUTEX_WAIT, claim_position_.load(),
+          awaits_progress ? &kProgressTimeout : nullptr);
 }
 
 void TaskQueue::wait_for_collection(void (*notify_producer)()) {

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <cstring>
 
+#include "base/checksum.h"
+#include "base/random.h"
 #include "plugin/selection/selector.h"
 
 namespace talvik {
@@ -17,6 +20,18 @@ enum class TaskState : uint32_t {
   kDone = 0xe4d2b178,
 };
 
+/// Changes with any one word of `data`, whose size is a multiple of 8. It is inline because a call
+/// into ISA-L takes 2 us when the caches are cold (journal/worker-hand-over.md).
+inline uint64_t hash_words(ByteView data, uint64_t seed) {
+  uint64_t sum = seed;
+  for (size_t offset = 0; offset < data.size(); offset += sizeof sum) {
+    uint64_t word = 0;
+    std::memcpy(&word, &data[offset], sizeof word);
+    sum += combine_seeds(offset, word);
+  }
+  return mix_bits(sum);
+}
+
 struct TaskInput {
   EventNumber event;
   uint64_t location_offset;  ///< Of the FragmentLocation of source 0, in event memory.
@@ -28,48 +43,62 @@ struct TaskInput {
   uint32_t trigger_type;
   Duration trigger_time;  ///< For an event without fragments; 0 if unknown.
 
-  uint32_t compute_checksum() const { return compute_crc32c(view_object(*this)); }
+  uint64_t compute_checksum() const { return hash_words(view_object(*this), 0); }
 };
 
 struct TaskResult {
   Duration selection_time;
-  uint32_t is_failed;
   uint32_t products_size;  ///< The products are in the product file, at get_products_offset.
-  std::array<char, kMaxConditionsVersionSize + 1> conditions_version;  ///< Padded with zeros.
+  uint32_t fills_size;     ///< The fills follow them.
+  uint32_t conditions_version_size;
+  uint32_t is_failed;
   PathBits path_bits;
 
-  /// Returns the size of a result without the words of `path_bits` that have no path.
-  static size_t get_size(size_t path_count) {
-    return offsetof(TaskResult, path_bits) + sizeof(uint64_t) * count_path_words(path_count);
+  /// Copies `source`, except the words of `path_bits` that have no path.
+  void copy_used_fields(const TaskResult& source, size_t path_count) {
+    constexpr size_t kFirstSize = offsetof(TaskResult, path_bits) + sizeof(uint64_t);
+    std::memcpy(static_cast<void*>(this), &source, kFirstSize);
+    for (size_t word = 1; word < count_path_words(path_count); ++word)
+      path_bits[word] = source.path_bits[word];
   }
-  uint32_t compute_checksum(size_t path_count, ByteView products, uint32_t input_checksum) const {
-    return compute_crc32c(
-        products, compute_crc32c(view_object(*this).first(get_size(path_count)), input_checksum));
+
+  uint64_t compute_checksum(size_t path_count, ByteView products, ByteView fills,
+                            std::string_view conditions_version, uint64_t input_checksum) const {
+    uint64_t seed = input_checksum;
+    if (!products.empty() || !conditions_version.empty())
+      seed += compute_crc32c(products, compute_crc32c(view_text(conditions_version)));
+    if (!fills.empty()) seed += uint64_t{compute_crc32c(fills)} << 32;
+    const size_t size =
+        offsetof(TaskResult, path_bits) + sizeof(uint64_t) * count_path_words(path_count);
+    return hash_words(view_object(*this).first(size), seed);
   }
 };
 
 /// One attempt to select one event. Each side copies what the other wrote, and checks the copy.
-struct alignas(64) Task {
+/// With up to 256 paths and no conditions, they use only the first two cache lines.
+struct alignas(128) Task {
   TaskInput input;
-  uint32_t input_checksum;
+  uint64_t input_checksum;
   std::atomic<TaskState> state;
-  uint32_t result_checksum;  ///< This and `result` are valid in state kDone.
+  uint64_t result_checksum;  ///< This and the later members are valid in state kDone.
   TaskResult result;
+  std::array<char, kMaxConditionsVersionSize> conditions_version;
 };
 
 using TaskIndex = uint16_t;
 using SlotIndex = uint16_t;
 
-constexpr off_t get_products_offset(TaskIndex task) {
-  return off_t{task} * off_t{kMaxProductsSize};
-}
+inline constexpr off_t kMaxTaskOutputSize = kMaxProductsSize + kMaxFillsSize;
+
+constexpr off_t get_products_offset(TaskIndex task) { return off_t{task} * kMaxTaskOutputSize; }
 
 /// A first-in, first-out queue with one producer and a consumer for each slot. It is valid when
 /// filled with zeros. One atomic operation both claims a task and names its slot, so a consumer may
 /// die at any instruction. A running task occupies no position, so it delays no later task.
 class TaskQueue {
  public:
-  static constexpr uint32_t kCapacity = 2048;
+  /// Workers run dry unless it holds the tasks of the time that the filter needs to wake up.
+  static constexpr uint32_t kCapacity = 16384;
   static constexpr SlotIndex kUnclaimed = UINT16_MAX;
   static constexpr SlotIndex kWithdrawn = UINT16_MAX - 1;
 
@@ -77,8 +106,8 @@ class TaskQueue {
 
   /// Writes `task` at `position`, once the position kCapacity before it is claimed or withdrawn.
   void write_position(uint32_t position, TaskIndex task);
-  /// Publishes [first_position, end_position), and wakes a consumer for each position.
-  void publish_tasks(uint32_t first_position, uint32_t end_position);
+  /// Lets consumers claim the positions before `end_position`. It wakes none.
+  void publish_tasks(uint32_t end_position) { end_position_ = end_position; }
   void wake_consumers(uint32_t count);
   /// Returns false if a consumer has claimed the position.
   [[nodiscard]] bool withdraw_task(uint32_t position);
@@ -91,8 +120,9 @@ class TaskQueue {
 
   /// Returns `std::nullopt` if the queue is empty.
   std::optional<TaskIndex> claim_task(SlotIndex slot);
-  /// Blocks while the queue is empty. It may return early.
-  void wait_for_task();
+  /// Blocks while the queue is empty. It may return early. Only `awaits_progress` makes sure that
+  /// it returns after a change of `progress`.
+  void wait_for_task(bool awaits_progress = false);
 
   /// Calls `notify_producer`, and blocks until the producer's next release_consumers.
   void wait_for_collection(void (*notify_producer)());
@@ -103,6 +133,11 @@ class TaskQueue {
   /// While set, the producer collects results periodically. Only a consumer that finds the queue
   /// empty notifies it, and clears this.
   std::atomic<uint8_t> is_polled;
+  /// Written by the producer.
+  alignas(64) std::atomic<RunProgress> progress;
+  static_assert(std::atomic<RunProgress>::is_always_lock_free);
+  /// By slot: 1 while its instance has yet to hear of the end of a run.
+  std::array<std::atomic<uint8_t>, kCapacity> has_open_run;
 
  private:
   struct alignas(8) Cell {

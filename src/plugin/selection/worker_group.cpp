@@ -34,17 +34,23 @@ WorkerGroup::WorkerGroup(WorkerEnvironment& environment, RequestedSelection requ
   start_processes();
 }
 
-WorkerGroup::~WorkerGroup() { end_processes(); }
+WorkerGroup::~WorkerGroup() { end_processes(scheduler_->create_run_end_wait()); }
 
 // Large processes take long to exit, and another selection may be in a run meanwhile.
-void WorkerGroup::end_processes() {
+void WorkerGroup::end_processes(std::function<void()> wait) {
+  const bool is_forking = start_method_ == WorkerStart::kFork;
   for (const Process& process : processes_) {
     environment_.loop.unwatch(process.get_descriptor());
-    if (start_method_ != WorkerStart::kFork || !process.is_ready) process.kill_process();
+    if (!process.is_ready || (!is_forking && !wait)) process.kill_process();
   }
   std::erase_if(environment_.cleanups, has_ended);
-  environment_.cleanups.push_back(std::async(
-      [processes = std::exchange(processes_, {}), search = std::move(library_search_)]() mutable {
+  environment_.cleanups.push_back(
+      std::async([processes = std::exchange(processes_, {}), search = std::move(library_search_),
+                  wait = std::move(wait), is_forking]() mutable {
+        if (wait) wait();
+        for (const Process& process : processes) {
+          if (!is_forking) process.kill_process();
+        }
         for (const Process& process : processes) process.request_exit(kExitTimeout);
         processes.clear();
         search = {};
@@ -61,7 +67,7 @@ SelectionState WorkerGroup::get_state() const {
 uint32_t WorkerGroup::get_slot_count() const {
   if (!has_filled_slots_) return 0;
   // A fork takes milliseconds, so its slot counts unless the last start has failed.
-  return settings_.slots - unassigned_slots_.size() * settings_.worker_threads -
+  return settings_.slots - unassigned_slots_.size() * process_slot_count_ -
          (error_.empty() ? 0 : pending_forks_.size());
 }
 
@@ -81,7 +87,7 @@ bool WorkerGroup::needs_checks() const {
 void WorkerGroup::check_workers(Duration interval) {
   if (scheduler_->is_corrupt()) {
     spdlog::error("restarting the selection: it has overwritten the task queue");
-    environment_.lost_worker_count += get_slot_count() / settings_.worker_threads;
+    environment_.lost_worker_count += get_slot_count() / process_slot_count_;
     end_processes();
     reset_slots();
   }
@@ -151,23 +157,36 @@ bool WorkerGroup::load_library() {
   return true;
 }
 
+// One asynchronous worker has the whole selection's memory, so each spare doubles it.
+size_t WorkerGroup::get_spare_count() const {
+  return settings_.spare_workers.value_or(is_asynchronous_ ? 1 : 2);
+}
+
+bool WorkerGroup::has_one_process() const {
+  return process_slot_count_ == settings_.slots && get_spare_count() == 0;
+}
+
 size_t WorkerGroup::get_target_process_count() const {
   if (start_method_ != WorkerStart::kSpawn) return 1;
-  return settings_.slots / settings_.worker_threads + settings_.spare_workers;
+  return settings_.slots / process_slot_count_ + get_spare_count();
 }
 
 void WorkerGroup::start_processes() {
-  if (environment_.has_one_process() && !std::ranges::all_of(environment_.cleanups, has_ended))
-    return;
+  if (has_one_process() && !std::ranges::all_of(environment_.cleanups, has_ended)) return;
   try {
     for (int count = 0; count < kMaxStartsPerCall && retry_delay_ == 0ns &&
                         processes_.size() < get_target_process_count() && load_library();
          ++count) {
       const WorkerSetup setup{.context = {request_.code.parameters, environment_.source_count,
-                                          environment_.filter_index, false},
+                                          environment_.filter_index, false, environment_.playback},
                               .thread_count = settings_.worker_threads,
                               .unchecked_libraries = settings_.unchecked_libraries,
-                              .files = request_.files};
+                              .files = request_.files,
+                              .end_timeout = settings_.conditions_timeout,
+                              .submit_timeout = settings_.create_timeout + settings_.timeout,
+                              .is_one_of_several = settings_.worker_threads < settings_.slots &&
+                                                   (settings_.worker_threads > 1 ||
+                                                    settings_.worker_start != WorkerStart::kAuto)};
       Process& process = processes_.emplace_back(
           *library_, setup,
           std::vector{environment_.event_memory_descriptor, scheduler_->get_queue_descriptor(),
@@ -190,9 +209,10 @@ void WorkerGroup::fill_slots() {
     if (unassigned_slots_.empty()) break;
     if (!process.is_ready || process.slots.count > 0) continue;
     if (start_method_ == WorkerStart::kSpawn) {
-      process.slots = {unassigned_slots_.back(), static_cast<SlotIndex>(settings_.worker_threads)};
+      process.slots = {unassigned_slots_.back(), static_cast<SlotIndex>(process_slot_count_)};
       unassigned_slots_.pop_back();
-      if (!process.send_message({WorkerMessage::kRunSlots, process.slots.first}))
+      if (!process.send_message(
+              {WorkerMessage::kRunSlots, process.slots.first, process.slots.count}))
         process.kill_process();
     } else {
       fork_workers(process);
@@ -255,8 +275,8 @@ void WorkerGroup::handle_start_report(Process& process) {
       !description_.path_names.empty() &&
       !(is_reloading_ && std::ranges::none_of(processes_, &Process::is_ready))) {
     report.error = fmt::format(
-        "a new instance of plug-in {} has another version, other dependencies or other paths than "
-        "the first",
+        "a new instance of plug-in {} has another version, other dependencies, other paths or "
+        "other histograms than the first",
         description_.name);
   }
   if (!report.error.empty()) {
@@ -269,15 +289,25 @@ void WorkerGroup::handle_start_report(Process& process) {
     spdlog::info("plug-in {} has the dependencies {}", report.description.name,
                  fmt::join(version.dependencies, ", "));
   }
+  if (description_id != description_id_) {
+    histogram_layout_ = report.histogram_layout.is_empty()
+                            ? nullptr
+                            : std::make_shared<HistogramLayout>(std::move(report.histogram_layout));
+  }
   description_ = std::move(report.description);
   description_id_ = description_id;
-  scheduler_->set_path_count(description_.path_names.size());
+  scheduler_->set_selection(description_.path_names.size(), report.is_asynchronous);
+  if (report.is_asynchronous && !std::exchange(is_asynchronous_, true)) {
+    start_method_ = WorkerStart::kSpawn;
+    process_slot_count_ = settings_.slots;
+    unassigned_slots_ = {0};
+  }
   error_.clear();
   retry_interval_ = {};
   if (start_method_ == WorkerStart::kAuto && !report.spawn_reason.empty()) {
     start_method_ = WorkerStart::kSpawn;
     spdlog::info("each worker runs create, with {} spares, because plug-in {} cannot be forked: {}",
-                 settings_.spare_workers, description_.name, report.spawn_reason);
+                 get_spare_count(), description_.name, report.spawn_reason);
   }
   if (start_method_ == WorkerStart::kSpawn) return;
   start_method_ = WorkerStart::kFork;
@@ -324,8 +354,7 @@ void WorkerGroup::handle_start_failure(std::string error) {
   if (start_method_ == WorkerStart::kSpawn && !has_filled_slots_ &&
       std::ranges::any_of(processes_, &Process::is_ready)) {
     error += " (another worker has started; if only one process can, see selection.worker_threads)";
-  } else if (request_.is_candidate && library_ && environment_.has_one_process() &&
-             !settings_.exclusive) {
+  } else if (request_.is_candidate && library_ && has_one_process() && !settings_.exclusive) {
     error += " (if the running worker holds its device, set selection.exclusive)";
   }
   if (error != error_) spdlog::error("cannot start the selection: {}", error);
@@ -343,10 +372,11 @@ void WorkerGroup::reset_slots() {
   if (scheduler_ && scheduler_->is_corrupt() && !is_mismatched())
     scheduler->adopt_events(*scheduler_);
   scheduler_ = std::move(scheduler);
+  scheduler_->set_progress(environment_.progress);
   has_filled_slots_ = false;
   pending_forks_.clear();
   unassigned_slots_.clear();
-  for (uint32_t slot = 0; slot < settings_.slots; slot += settings_.worker_threads)
+  for (uint32_t slot = 0; slot < settings_.slots; slot += process_slot_count_)
     unassigned_slots_.push_back(slot);
 }
 

@@ -16,6 +16,7 @@ struct WorkerEnvironment {
   SelectionConfig settings;
   uint32_t source_count = 0;
   uint16_t filter_index = 0;
+  std::optional<Playback> playback;
   int event_memory_descriptor = -1;
   int notification_descriptor = -1;
   EventLoop& loop;
@@ -25,17 +26,13 @@ struct WorkerEnvironment {
   uint64_t lost_worker_count = 0;
   std::vector<std::future<void>> cleanups;  ///< They wait for the processes of destroyed groups.
   std::vector<LibraryDigest> requested_digests;  ///< Of the manager's latest SelectionRequest.
-
-  /// True with the settings for a device that only one process can open. A new worker then starts
-  /// only once those that are ending have exited.
-  bool has_one_process() const {
-    return settings.worker_threads == settings.slots && settings.spare_workers == 0;
-  }
+  RunProgress progress;
 };
 
 /// Keeps a worker in each slot of one selection. If the selection is safe to fork, one
 /// process runs `create`, and each worker is a copy of it. Otherwise each worker runs `create`, and
-/// spare ones wait to replace those that end. A start that fails is repeated, with back-off.
+/// spare ones wait to replace those that end. An asynchronous selection has one worker for all
+/// slots. A start that fails is repeated, with back-off.
 class WorkerGroup {
  public:
   /// `environment` must outlive the group.
@@ -49,6 +46,8 @@ class WorkerGroup {
   void set_description_id(uint64_t id) { request_.description_id = id; }
   /// Has no paths before the first worker is ready.
   const SelectionDescription& get_description() const { return description_; }
+  /// See SelectionPool.
+  std::shared_ptr<const HistogramLayout> get_histogram_layout() const { return histogram_layout_; }
   uint32_t get_slot_count() const;
   uint64_t get_memory_size() const;
   TaskScheduler& get_scheduler() { return *scheduler_; }
@@ -77,12 +76,17 @@ class WorkerGroup {
   bool is_mismatched() const;
   void restart_if_mismatched(Duration interval);
   bool load_library();
+  size_t get_spare_count() const;
+  /// True with the settings for a device that only one process can open. A new worker then starts
+  /// only once those that are ending have exited.
+  bool has_one_process() const;
   size_t get_target_process_count() const;
   void start_processes();
   void fill_slots();
   void fork_workers(const Process& parent);
   std::string describe_start_timeout(std::string_view function_name) const;
-  void end_processes();
+  /// They end after `wait`, unless that is null.
+  void end_processes(std::function<void()> wait = nullptr);
   void handle_messages(Process& process, bool has_exited);
   void handle_slot_message(const WorkerMessage& message);
   void handle_start_report(Process& process);
@@ -99,9 +103,12 @@ class WorkerGroup {
   LibraryStore::Library library_;
   std::unique_ptr<TaskScheduler> scheduler_;
   std::list<Process> processes_;
-  WorkerStart start_method_;  // kAuto until the first process is ready.
+  WorkerStart start_method_;      // kAuto until the first process is ready.
+  bool is_asynchronous_ = false;  // Known from then on.
+  uint32_t process_slot_count_ = settings_.worker_threads;
   SelectionDescription description_;
   uint64_t description_id_ = 0;
+  std::shared_ptr<const HistogramLayout> histogram_layout_;
   Duration mismatch_time_{};
   bool is_reloading_ = false;                // Until the slots are filled again after a mismatch.
   std::vector<SlotIndex> unassigned_slots_;  // The first slot of each missing worker.

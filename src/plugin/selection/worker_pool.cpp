@@ -10,10 +10,6 @@
 namespace talvik {
 namespace {
 
-// While verdicts come more often than this, the filter collects them once per interval, so that a
-// worker needs no system call for each.
-constexpr Duration kPollInterval = 1ms;
-
 /// Returns the longest time between two checks of the workers. A filter that is awake anyway checks
 /// them after half of it, so a busy one is never woken for that.
 Duration get_check_interval(Duration timeout) {
@@ -29,6 +25,7 @@ class WorkerPool final : public SelectionPool {
         environment_{settings.selection,
                      settings.source_count,
                      settings.filter_index,
+                     settings.playback,
                      event_memory_.get_descriptor(),
                      notification_.get(),
                      loop,
@@ -58,6 +55,9 @@ class WorkerPool final : public SelectionPool {
   MutableByteView get_event_memory() override { return event_memory_.get_bytes(); }
 
   void set_selections(const SelectionRequest& full_request) override {
+    // It may end a selection before the ManagerStatus that tells of the run's end.
+    if (!full_request.is_run_open)
+      set_progress({environment_.progress.run, RunProgress::kAllBlocks});
     environment_.requested_digests.clear();
     for (const RequestedSelection& selection : full_request.selections)
       environment_.requested_digests.push_back(selection.code.digest);
@@ -93,6 +93,17 @@ class WorkerPool final : public SelectionPool {
     return group == groups_.end() ? SelectionDescription{} : group->second.get_description();
   }
 
+  std::shared_ptr<const HistogramLayout> get_histogram_layout(
+      uint64_t selection_id) const override {
+    const auto group = groups_.find(selection_id);
+    return group == groups_.end() ? nullptr : group->second.get_histogram_layout();
+  }
+
+  void set_progress(RunProgress progress) override {
+    environment_.progress = std::max(environment_.progress, progress);
+    for (auto& [id, group] : groups_) group.get_scheduler().set_progress(environment_.progress);
+  }
+
   WorkerUsage get_usage() const override { return usage_; }
 
   uint32_t get_slot_count() const override {
@@ -123,12 +134,12 @@ class WorkerPool final : public SelectionPool {
 
  private:
   void advance(Time now) {
-    const bool is_polled = now < verdict_time_ + kPollInterval || now >= poll_time_;
-    size_t verdict_count = collect_verdicts(is_polled);
-    const bool continues_polling = is_polled && verdict_count > 0 && has_queued_events();
-    if (is_polled && !continues_polling) verdict_count += collect_verdicts(false);
-    poll_time_ = continues_polling ? now + kPollInterval : kNever;
-    if (verdict_count > 0) verdict_time_ = now;
+    const bool is_poll_due = now >= poll_time_;
+    if (is_poll_due) poll_time_ = kNever;
+    for (auto& [id, group] : groups_) {
+      group.get_scheduler().collect_verdicts();
+      if (is_poll_due) group.get_scheduler().wake_further_workers();
+    }
     if (is_check_due(now)) {
       // A late check counts as one interval, so the time for which the whole node was paused is not
       // charged to an event.
@@ -139,17 +150,6 @@ class WorkerPool final : public SelectionPool {
     }
     results_.deliver_results(now);
     update_deadline();
-  }
-
-  size_t collect_verdicts(bool is_polled) {
-    size_t verdict_count = 0;
-    for (auto& [id, group] : groups_)
-      verdict_count += group.get_scheduler().collect_verdicts(is_polled);
-    return verdict_count;
-  }
-
-  bool has_queued_events() {
-    return first_group_ != nullptr && first_group_->get_scheduler().has_queued_events();
   }
 
   void update_status() {
@@ -166,6 +166,12 @@ class WorkerPool final : public SelectionPool {
           return entry.second.needs_checks();
         })) {
       check_time_ = get_monotonic_time() + check_interval_;
+    }
+    if (std::ranges::none_of(
+            groups_, [](auto& entry) { return entry.second.get_scheduler().is_polled(); })) {
+      poll_time_ = kNever;
+    } else if (poll_time_ == kNever) {
+      poll_time_ = get_monotonic_time() + TaskScheduler::kPollInterval;
     }
     environment_.loop.request_poll(get_deadline());
   }
@@ -188,7 +194,6 @@ class WorkerPool final : public SelectionPool {
   WorkerUsage usage_;
   JobId next_job_id_ = 0;
   Duration check_interval_;
-  Time verdict_time_;
   Time check_time_ = kNever;
   Time poll_time_ = kNever;
 };

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/tables/selection_config.h"
+#include "format/playback_file.h"
 #include "plugin/interface/selection_pool.h"
 #include "runtime/event_loop.h"
 
@@ -16,6 +17,7 @@ struct WorkerPoolSettings {
   uint64_t memory_size = 0;
   uint64_t resident_memory_size = 0;  ///< The part of the event memory that is allocated at once.
   std::filesystem::path cache_directory;  ///< See LibraryStore.
+  std::optional<Playback> playback;
 };
 
 /// Creates the event memory and a pool without workers, which runs each selection that it is given

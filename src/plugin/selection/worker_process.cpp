@@ -16,15 +16,18 @@
 namespace talvik {
 namespace {
 
+constexpr const char* kWorkerName = "talvik-selection-worker";
+
 /// Passes `descriptors` as the values of WorkerDescriptor, in order.
-pid_t spawn_worker(const std::vector<int>& descriptors) {
+pid_t spawn_worker(std::vector<int> descriptors) {
+  descriptors.push_back(open_worker_program());
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   // The copies have higher numbers, so no dup2 overwrites the input of a later one.
   std::vector<FileDescriptor> copies;
   int target = kSocketDescriptor;
   for (const int descriptor : descriptors) {
-    copies.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, kEndDescriptor));
+    copies.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, kEndDescriptor + 1));
     posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target++);
   }
   posix_spawn_file_actions_addclosefrom_np(&actions, target);
@@ -36,11 +39,12 @@ pid_t spawn_worker(const std::vector<int>& descriptors) {
   posix_spawnattr_setsigmask(&attributes, &empty_mask);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
 
-  std::string program = get_private_file_path("talvik-selection-worker");
+  std::string program = get_private_file_path(kWorkerName);
+  const std::string open_path = fmt::format("/proc/self/fd/{}", target - 1);
   const std::array<char*, 2> arguments{program.data(), nullptr};
   pid_t process_id = 0;
   const int error =
-      posix_spawn(&process_id, program.c_str(), &actions, &attributes, arguments.data(), environ);
+      posix_spawn(&process_id, open_path.c_str(), &actions, &attributes, arguments.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), "start " + program);
@@ -48,6 +52,16 @@ pid_t spawn_worker(const std::vector<int>& descriptors) {
 }
 
 }  // namespace
+
+int open_worker_program() {
+  static const FileDescriptor program = [] {
+    const std::string path = get_private_file_path(kWorkerName);
+    FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));
+    check_system_call(static_cast<bool>(file), "open " + path);
+    return file;
+  }();
+  return program.get();
+}
 
 WorkerExit describe_wait_status(int status) {
   if (!WIFSIGNALED(status)) return {false, fmt::format("exit status {}", WEXITSTATUS(status))};
@@ -71,7 +85,7 @@ WorkerProcess::WorkerProcess(const SealedLibrary& library, WorkerSetup setup,
   check_system_call(fcntl(socket_.get(), F_SETFL, O_NONBLOCK) == 0, "fcntl");
   descriptors.insert(descriptors.begin(),
                      {worker_socket.get(), setup_file_.get(), library.get_descriptor()});
-  process_id_ = spawn_worker(descriptors);
+  process_id_ = spawn_worker(std::move(descriptors));
 }
 
 WorkerProcess::~WorkerProcess() {
@@ -120,8 +134,7 @@ WorkerExit WorkerProcess::reap_process() {
   return describe_wait_status(status);
 }
 
-SelectionDescription WorkerProcess::wait_for_description(const std::filesystem::path& path,
-                                                         Duration timeout) {
+StartReport WorkerProcess::wait_for_report(const std::filesystem::path& path, Duration timeout) {
   pollfd request{socket_.get(), POLLIN, 0};
   const int timeout_ms = static_cast<int>(std::min<int64_t>(timeout / 1ms, INT32_MAX));
   check_plugin_table(TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) > 0, path,
@@ -132,13 +145,14 @@ SelectionDescription WorkerProcess::wait_for_description(const std::filesystem::
     check_plugin_table(false, path, "its process ended with " + reap_process().description);
   StartReport report = read_start_report();
   if (!report.error.empty()) throw InputError(report.error);
-  return std::move(report.description);
+  return report;
 }
 
 SelectionDescription inspect_selection_library(const std::filesystem::path& path,
                                                Duration timeout) {
   return WorkerProcess(SealedLibrary(path), {.only_inspects = true}, {})
-      .wait_for_description(path, timeout);
+      .wait_for_report(path, timeout)
+      .description;
 }
 
 }  // namespace talvik

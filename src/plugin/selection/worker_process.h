@@ -10,6 +10,10 @@ namespace talvik {
 
 WorkerExit describe_wait_status(int status);
 
+/// Returns a descriptor of talvik-selection-worker as it was at the first call. All workers run
+/// that file, because the one that an upgrade installs may have another protocol.
+int open_worker_program();
+
 /// A child process that runs talvik-selection-worker. It dies with the thread that created it.
 class WorkerProcess {
  public:
@@ -33,7 +37,7 @@ class WorkerProcess {
   StartReport read_start_report() const;
   /// Blocks until the start report of the library `path`. Throws InputError if it has an error, or
   /// after `timeout`.
-  SelectionDescription wait_for_description(const std::filesystem::path& path, Duration timeout);
+  StartReport wait_for_report(const std::filesystem::path& path, Duration timeout);
   Condition get_condition() const;
   /// Sends SIGKILL without waiting.
   void kill_process() const;

@@ -25,15 +25,20 @@ struct WorkerSetup {
   int32_t parent_process_id = 0;
   std::vector<std::string> unchecked_libraries;  ///< As in SelectionConfig.
   std::vector<std::string> files;                ///< Likewise.
+  Duration end_timeout{};          ///< For one call of `end_block` or `end_run`; 0 is none.
+  Duration submit_timeout{};       ///< Likewise, for `submit`.
+  bool is_one_of_several = false;  ///< Other processes of this selection start at the same time.
   TALVIK_FIELDS(library_path, context, thread_count, only_inspects, parent_process_id,
-                unchecked_libraries, files)
+                unchecked_libraries, files, end_timeout, submit_timeout, is_one_of_several)
 };
 
 struct StartReport {
-  std::string error;  ///< If it is not empty, the next two members are.
+  std::string error;  ///< If it is not empty, the next members are.
   SelectionDescription description;
   std::string spawn_reason;  ///< Why the process is not safe to fork. Empty if it is.
-  TALVIK_FIELDS(error, description, spawn_reason)
+  HistogramLayout histogram_layout;
+  bool is_asynchronous = false;  ///< One process takes all slots.
+  TALVIK_FIELDS(error, description, spawn_reason, histogram_layout, is_asynchronous)
 };
 
 struct WorkerMessage {

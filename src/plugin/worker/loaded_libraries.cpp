@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <filesystem>
 #include <thread>
@@ -81,6 +82,17 @@ std::optional<uint64_t> read_modification_stamp(int descriptor) {
   return combine_seeds(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
+/// Makes each write to `file` either precede this call's return or set another modification time,
+/// if the present time of `file` is at least kTimestampInterval old. SEEK_DATA takes the lock of
+/// the inode, so it waits for a `write`. A store through a shared mapping sets the time only if its
+/// page is write-protected, which writeback does. See journal/shared-mappings.md.
+/// Returns false if `file` is not open or cannot be synced.
+bool flush_earlier_writes(const FileDescriptor& file) {
+  lseek(file.get(), 0, SEEK_DATA);
+  // A read-only file system may lack the operation.
+  return fdatasync(file.get()) == 0 || errno == EINVAL || errno == EROFS;
+}
+
 /// Returns a zero byte in a private copy of the file's first page, or null if the file is gone.
 /// Truncation discards even such copies, so the byte then reverts to the ELF magic number.
 const uint8_t* map_canary(const char* path) {
@@ -94,12 +106,15 @@ const uint8_t* map_canary(const char* path) {
 }  // namespace
 
 LoadedLibraries::LoadedLibraries(std::span<const std::string> selection_files) {
-  for (const std::string& path : selection_files) {
-    const std::optional<uint64_t> stamp = read_change_stamp(path);
-    const std::optional<std::string> identity = identify_selection_file(path);
-    if (!identity)
+  for (const std::string& path : selection_files)
+    selection_files_.push_back({path, read_change_stamp(path), {}});
+  if (!selection_files_.empty()) std::this_thread::sleep_for(kTimestampInterval);
+  for (auto& [path, stamp, identity] : selection_files_) {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    memory_files_.add_file(path);
+    if (flush_earlier_writes(file)) identity = identify_selection_file(path).value_or("");
+    if (identity.empty())
       throw InputError(fmt::format("selection.files: {} is not a readable, regular file", path));
-    selection_files_.push_back({path, stamp, *identity});
   }
   for (const dl_phdr_info& library : list_libraries()) initial_paths_.insert(library.dlpi_name);
 }
@@ -109,6 +124,7 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
   if (is_overwritten()) throw InputError("one of selection.files has changed during create");
   std::vector<std::string> dependencies;
   for (const SelectionFile& file : selection_files_) dependencies.push_back(file.identity);
+  std::vector<std::pair<dl_phdr_info, Dependency*>> checked_libraries;
   for (const dl_phdr_info& library : list_libraries()) {
     if (library.dlpi_name == plugin_path || initial_paths_.contains(library.dlpi_name)) continue;
     const std::string name = std::filesystem::path(library.dlpi_name).filename();
@@ -122,12 +138,20 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
     dependency.file = FileDescriptor(open(library.dlpi_name, O_PATH | O_CLOEXEC));
     dependency.verified_stamp = read_modification_stamp(dependency.file.get()).value_or(0);
     dependency.canary = map_canary(library.dlpi_name);
-    const FileDescriptor file = open_for_reading(dependency.file);
+    memory_files_.add_file(library.dlpi_name);
+    checked_libraries.emplace_back(library, &dependency);
+  }
+  if (!checked_libraries.empty()) std::this_thread::sleep_for(kTimestampInterval);
+  for (const auto& [library, dependency] : checked_libraries) {
+    const std::string name = std::filesystem::path(library.dlpi_name).filename();
+    const ByteView id = dependency->build_id;
+    const FileDescriptor file = open_for_reading(dependency->file);
+    const bool is_flushed = flush_earlier_writes(file);
     const std::optional<uint64_t> checksum = compute_file_checksum(file.get());
     const std::optional<uint64_t> segment_checksum = compute_segment_checksum(library, file.get());
-    if (!checksum || !segment_checksum)
+    if (!is_flushed || !checksum || !segment_checksum)
       throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
-    dependency.checksum = *checksum;
+    dependency->checksum = *checksum;
     dependencies.push_back(
         id.empty() ? fmt::format("{}={:016x}", name, *checksum)
                    : fmt::format("{}={:02x}+{:016x}", name, fmt::join(id, ""), *segment_checksum));
@@ -140,12 +164,10 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
 bool LoadedLibraries::Dependency::has_other_contents() const {
   const std::optional<uint64_t> stamp = read_modification_stamp(file.get());
   if (!stamp || stamp == verified_stamp) return false;  // A file server may have deleted it.
-  // A write that begins after this sets another time. SEEK_DATA takes the lock of the inode, so it
-  // waits for an earlier one.
   std::this_thread::sleep_for(kTimestampInterval);
   const FileDescriptor contents = open_for_reading(file);
-  lseek(contents.get(), 0, SEEK_DATA);
-  if (compute_file_checksum(contents.get()) != checksum) return true;
+  if (!flush_earlier_writes(contents) || compute_file_checksum(contents.get()) != checksum)
+    return true;
   verified_stamp = *stamp;
   return false;
 }
@@ -160,7 +182,7 @@ bool LoadedLibraries::is_overwritten() const {
            !std::ranges::equal(dependency.mapped_build_id, dependency.build_id);
   };
   return std::ranges::any_of(selection_files_, is_file_changed) ||
-         std::ranges::any_of(dependencies_, is_library_changed);
+         std::ranges::any_of(dependencies_, is_library_changed) || memory_files_.is_overwritten();
 }
 
 }  // namespace talvik

@@ -10,6 +10,7 @@
 
 #include "base/system.h"
 #include "base/types.h"
+#include "plugin/worker/memory_file_guard.h"
 
 namespace talvik {
 
@@ -52,6 +53,7 @@ class LoadedLibraries {
   std::set<std::string> initial_paths_;
   std::list<Dependency> dependencies_;
   std::vector<SelectionFile> selection_files_;
+  MemoryFileGuard memory_files_;
 };
 
 }  // namespace talvik

@@ -37,8 +37,8 @@ void restart_with_more_static_tls() {
   setenv("GLIBC_TUNABLES", fmt::format("{}{}{}", tunables, kStaticTlsTunable, size).c_str(), 1);
   for (int descriptor = kSocketDescriptor; descriptor < kEndDescriptor; ++descriptor)
     fcntl(descriptor, F_SETFD, 0);
-  const std::string program = std::filesystem::read_symlink("/proc/self/exe");
-  check_system_call(execl(program.c_str(), program.c_str(), nullptr) == 0, "restart of the worker");
+  check_system_call(execl("/proc/self/exe", program_invocation_name, nullptr) == 0,
+                    "restart of the worker");
 }
 
 }  // namespace

@@ -50,10 +50,11 @@ void TriggerWindow::release_overtaking_events(const ReleaseState& released) {
   spans_.erase(target, span);
 }
 
-const TriggerSpan* TriggerWindow::find_span(EventNumber event) const {
-  if (event < events_.first || event >= events_.end) return nullptr;
-  return &*std::ranges::partition_point(
+const TriggerSpan* TriggerWindow::search_span(EventNumber event) const {
+  const auto found = std::ranges::partition_point(
       spans_, [event](const TriggerSpan& span) { return span.events.end <= event; });
+  found_index_ = found - spans_.begin();
+  return &*found;
 }
 
 EventNumber TriggerWindow::find_unfired_event(Duration run_time) const {

@@ -22,8 +22,20 @@ class TriggerWindow {
   void release_overtaking_events(const ReleaseState& released);
 
   EventInterval get_events() const { return events_; }
-  /// Returns nullptr unless the window contains `event`.
-  const TriggerSpan* find_span(EventNumber event) const;
+  /// Returns nullptr unless the window contains `event`. It is fastest for ascending events.
+  const TriggerSpan* find_span(EventNumber event) const {
+    if (event < events_.first || event >= events_.end) return nullptr;
+    const TriggerSpan* span = found_index_ < spans_.size() ? &spans_[found_index_] : nullptr;
+    const bool is_found =
+        span != nullptr && span->events.first <= event && event < span->events.end;
+    return is_found ? span : search_span(event);
+  }
+  /// Returns the recorded time of `event`, unless that is lost or not in the window.
+  [[gnu::always_inline]] std::optional<Duration> find_time(EventNumber event) const {
+    const TriggerSpan* span = find_span(event);
+    if (span == nullptr || span->times.empty()) return std::nullopt;
+    return span->get_time(event);
+  }
   /// Returns the first event that may not have fired at `run_time`, or the end of the window.
   EventNumber find_unfired_event(Duration run_time) const;
   /// Returns the first event in the window of `luminosity_block` or a later one.
@@ -38,8 +50,11 @@ class TriggerWindow {
   std::vector<TriggerType> get_types(EventRange events) const;
 
  private:
+  const TriggerSpan* search_span(EventNumber event) const;
+
   EventInterval events_;
-  std::deque<TriggerSpan> spans_;  // The first may begin before the window.
+  std::deque<TriggerSpan> spans_;   // The first may begin before the window.
+  mutable size_t found_index_ = 0;  // Of the last search. It may be out of date.
 };
 
 /// Returns the part of `span` within `events`, which must overlap it.

@@ -99,7 +99,10 @@ uint8_t* BlockBuilder::allocate_response(size_t size) {
       std::ranges::find_if(recycled_responses_, [&](auto buffer) { return buffer.size() >= size; });
   if (recycled != recycled_responses_.end()) {
     uint8_t* buffer = recycled->data();
-    recycled_responses_.erase(recycled);
+    // The sources of one response may come again in several.
+    *recycled =
+        recycled->subspan(std::min(round_up(size, alignof(FragmentHeader)), recycled->size()));
+    if (recycled->empty()) recycled_responses_.erase(recycled);
     return buffer;
   }
   size = round_up(size, kResponseAlignment);
@@ -121,11 +124,14 @@ void BlockBuilder::recycle_response(MutableByteView response) {
 }
 
 size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByteView response,
-                                  bool is_copy, MissingReason lost_reason) {
+                                  bool is_copy, MissingReason lost_reason, size_t verified_size,
+                                  size_t* used_size) {
   FragmentLocation* row = get_row(source);
   size_t bad_count = 0;
   bool follows_bad_fragment = false;
-  MutableByteView unused_memory = response;
+  bool is_unused = true;
+  const MutableByteView whole = response;
+  const uint8_t* verified_end = response.data() + verified_size;
   for (EventNumber event = events.first; event < events.get_end(); ++event) {
     const auto index = static_cast<uint32_t>(event - events_.first);
     const auto* header = reinterpret_cast<const FragmentHeader*>(response.data());
@@ -134,7 +140,8 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
                            get_fragment_size(header->payload_size) <= response.size();
     // The size in a bad fragment may be wrong; the next request starts after that fragment.
     if (!is_framed && follows_bad_fragment) break;
-    follows_bad_fragment = !is_framed || header->checksum != compute_fragment_checksum(*header);
+    follows_bad_fragment = !is_framed || (response.data() >= verified_end &&
+                                          header->checksum != compute_fragment_checksum(*header));
     FragmentLocation& location = row[index];
     if (is_resolved(location)) {
       // It came in an earlier response.
@@ -154,13 +161,15 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
       if (is_copy) mark_missing(source, location, MissingReason::kDesynchronized);
     } else {
       accept_fragment(location, *header, index);
-      unused_memory = {};
+      is_unused = false;
     }
     if (!is_framed) break;
     response = response.subspan(get_fragment_size(header->payload_size));
   }
+  const size_t size = whole.size() - (follows_bad_fragment ? 0 : response.size());
+  if (used_size != nullptr) *used_size = size;
   // A bad fragment arrives up to three times, and the filter may have room for only one.
-  if (bad_count > 0) recycle_response(unused_memory);
+  if (bad_count > 0 && is_unused) recycle_response(whole.first(size));
   skip_resolved_events(source);
   return bad_count;
 }
@@ -241,7 +250,9 @@ void BlockBuilder::skip_resolved_events(SourceId source) {
   if (index == events_.count) return;
   const FragmentLocation* row = get_row(source);
   while (index < events_.count && is_resolved(row[index])) ++index;
-  if (index == events_.count) --unresolved_source_count_;
+  if (index < events_.count) return;
+  --unresolved_source_count_;
+  last_source_ = source;
 }
 
 // Without the trigger's record nothing shows which stamp is right: most front ends may have missed

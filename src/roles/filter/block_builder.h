@@ -18,6 +18,8 @@ class BlockBuilder {
 
   bool has_table() const { return table_ != nullptr; }
   bool is_complete() const { return unresolved_source_count_ == 0; }
+  /// The source that was resolved last.
+  SourceId get_last_source() const { return last_source_; }
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
@@ -45,9 +47,12 @@ class BlockBuilder {
   /// Verifies the fragments of `events`, and
   /// returns the number of bad ones. A bad fragment proves nothing unless `is_copy`, because the
   /// readout may have reused its memory during the transfer. It is missing after two copies with a
-  /// wrong checksum, or one with a wrong stamp. A placeholder is missing for `lost_reason`.
+  /// wrong checksum, or one with a wrong stamp. A placeholder is missing for `lost_reason`. See
+  /// Frame for `verified_size`. Further sources may follow in `response`, after `used_size` bytes.
+  /// That is all of `response` if its end is unknown because of a bad fragment.
   size_t add_response(SourceId source, EventRange events, MutableByteView response, bool is_copy,
-                      MissingReason lost_reason = MissingReason::kLost);
+                      MissingReason lost_reason = MissingReason::kLost, size_t verified_size = 0,
+                      size_t* used_size = nullptr);
   /// Resolves the remaining events of `source` as missing.
   void abandon_source(SourceId source, MissingReason reason);
 
@@ -73,6 +78,7 @@ class BlockBuilder {
   EventRange events_;
   EventMemory& memory_;
   size_t slab_size_;
+  SourceId last_source_ = 0;
   std::vector<MutableByteView> extents_;
   MutableByteView slab_;  // The unused end of the last slab.
   std::vector<MutableByteView> recycled_responses_;

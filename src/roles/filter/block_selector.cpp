@@ -10,6 +10,14 @@ namespace {
 
 // A larger batch would delay the accepted events behind it.
 constexpr uint64_t kMaxBatchBytes = 2 << 20;
+// Small kept events wait up to kMaxWriteDelay for further ones of their block, because each batch
+// costs 25 us of CPU time and fills whole pages on disk.
+constexpr uint64_t kMinBatchBytes = 128 << 10;
+constexpr Duration kMaxWriteDelay = 2ms;
+// Records wait longer, until the padding of their batch's last page averages 6% of it. See
+// journal/reduced-streams.md.
+constexpr uint64_t kMinRecordBytes = 32 << 10;
+constexpr Duration kMaxRecordDelay = 30ms;
 // Of a batch's paths and products, before its last event. It also bounds the batch's report.
 constexpr size_t kMaxBatchOutputBytes = kMaxOutcomeSize / 4;
 // The slots are stalled after this multiple of the mean selection time without a verdict.
@@ -18,9 +26,8 @@ constexpr double kSelectionTimeWindow = 256;
 // Products count twice against the memory, which leaves room for those of the running events.
 constexpr size_t kProductWeight = 2;
 
-std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, ByteView event_memory) {
-  const auto* location =
-      reinterpret_cast<const FragmentLocation*>(event_memory.data() + job.table_offset);
+std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, const uint8_t* event_memory) {
+  const auto* location = reinterpret_cast<const FragmentLocation*>(event_memory + job.table_offset);
   std::vector<uint32_t> sizes(job.event_count);
   for (uint32_t source = 0; source < job.source_count; ++source) {
     for (uint32_t& size : sizes) size += location++->payload_size;
@@ -64,11 +71,47 @@ void add_conditions(std::vector<ReportedConditions>& conditions, const Assignmen
   conditions.push_back({assignment.luminosity_block, version});
 }
 
+// Returns the fragments that are stored of `event`.
+std::vector<ByteView> list_fragments(Attempt& attempt, const KeptEvent& event) {
+  BlockBuilder& builder = *attempt.builder;
+  std::vector<ByteView> fragments;
+  const auto add_fragment = [&](SourceId source) {
+    const ByteView fragment = builder.get_fragment(source, event.index);
+    if (!fragment.empty()) fragments.push_back(fragment);
+  };
+  const uint16_t source_count = builder.get_source_count();
+  if (event.is_reduced()) {
+    std::ranges::for_each(attempt.menu->reduction.list_sources(event.get_paths(), source_count),
+                          add_fragment);
+  } else {
+    fragments.reserve(source_count);
+    for (SourceId source = 0; source < source_count; ++source) add_fragment(source);
+  }
+  return fragments;
+}
+
+std::optional<Duration> find_trigger_time(BlockBuilder& builder, uint32_t index) {
+  for (SourceId source = 0; source < builder.get_source_count(); ++source) {
+    if (const ByteView fragment = builder.get_fragment(source, index); !fragment.empty())
+      return Duration(reinterpret_cast<const FragmentHeader*>(fragment.data())->trigger_time_ns);
+  }
+  return std::nullopt;
+}
+
+static_assert(kMaxBlockEvents - 1 <= UINT16_MAX, "RejectedEvent::index has 16 bits");
+
+bool is_late(const Attempt& attempt, uint32_t index, Duration latency_limit, Time now) {
+  const std::vector<Duration>& trigger_times = attempt.assignment.trigger_times;
+  if (index >= trigger_times.size() || trigger_times[index] < 0ns) return false;
+  const Duration run_time = attempt.assignment.run_time + (now - attempt.start_time);
+  return run_time - latency_limit > trigger_times[index];
+}
+
 }  // namespace
 
-BlockSelector::BlockSelector(const FilterSettings& settings, SelectionPool& pool,
+BlockSelector::BlockSelector(const FilterSettings& settings, SlotBorrower& pool,
                              EventMemory& memory, BatchWriter& writer, ReportSender& sender,
-                             EventSampler& sampler)
+                             EventSampler& sampler, HistogramAccumulator& histograms)
     : stall_timeout_(settings.hedge_timeout),
       latency_limit_(settings.latency_limit),
       pool_(pool),
@@ -76,30 +119,35 @@ BlockSelector::BlockSelector(const FilterSettings& settings, SelectionPool& pool
       writer_(writer),
       sender_(sender),
       sampler_(sampler),
+      histograms_(histograms),
       selection_seconds_(kSelectionTimeWindow, to_seconds(latency_limit_) / kStallFactor) {}
 
 void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now) {
   const AttemptId id = attempt->assignment.attempt;
   SelectionJob job;
   BlockOutcome built = attempt->builder->finish(job);
-  Block& block =
-      blocks_[id] = {.attempt = attempt,
-                     .build_end_time = now,
-                     .missing = std::move(built.missing),
-                     .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
-                     .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
-                     .stages = std::vector(job.event_count, EventStage::kUnselected),
-                     .held_count = job.event_count};
-  get_progress(block).build = {
-      now - attempt->start_time,
-      attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
-      built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader)};
-  get_progress(block).incomplete_count = built.kept.size();
-  sender_.handle_build_end();
+  Block& block = blocks_[id] = {
+      .attempt = attempt,
+      .build_end_time = now,
+      .times = {attempt->assignment.run_time, to_microseconds(now - attempt->start_time),
+                attempt->builder->get_last_source()},
+      .missing = std::move(built.missing),
+      .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
+      .payload_sizes = sum_payload_sizes(job, memory_.get_base()),
+      .stages = std::vector(job.event_count, EventStage::kUnselected),
+      .held_count = job.event_count};
+  sender_.add_build(
+      attempt->assignment,
+      {now - attempt->start_time,
+       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
+       built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader),
+       static_cast<uint32_t>(built.kept.size())});
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);
 
+  block.has_histograms = histograms_.add_block(attempt->assignment, attempt->menu->selection_id);
   for (const KeptEvent& incomplete : built.kept) {
+    if (block.has_histograms) histograms_.add_event(id, incomplete.index, nullptr);
     sample_event(block, incomplete.index, incomplete.flags, {}, now);
     keep_event(block, {incomplete}, now);
   }
@@ -124,10 +172,12 @@ void BlockSelector::submit_events(Block& block, Time now) {
   job.event_indices = std::move(indices);
   block.pool_count = job.event_indices.size();
   change_pool_count(block.pool_count, now);
-  block.job = pool_.submit(std::move(job), [this, &block](auto results, Time time) {
-    handle_results(block, results, time);
-    submit_events(block, time);
-  });
+  block.job = pool_.submit(std::move(job), block.attempt->menu->description_id,
+                           block.attempt->assignment.is_pooled,
+                           [this, &block](auto results, SlotOwner owner, Time time) {
+                             handle_results(block, results, owner, time);
+                             submit_events(block, time);
+                           });
 }
 
 void BlockSelector::cancel_waiting_events() {
@@ -175,6 +225,7 @@ bool BlockSelector::cancel_block(AttemptId id) {
   block.product_sizes.clear();
   block.unsubmitted.event_indices.clear();
   block.unwritten_events.clear();
+  schedule_write(block, kNever);
   block.abandoned_indices.clear();
   if (block.pool_count > 0) pool_.cancel_job(block.job);
   writer_.cancel_batches(id);
@@ -187,7 +238,8 @@ const std::vector<EventStage>* BlockSelector::find_stages(AttemptId id) const {
   return found == blocks_.end() ? nullptr : &found->second.stages;
 }
 
-void BlockSelector::handle_results(Block& block, std::span<const EventResult> results, Time now) {
+void BlockSelector::handle_results(Block& block, std::span<const EventResult> results,
+                                   SlotOwner owner, Time now) {
   change_pool_count(-std::ssize(results), now);
   block.pool_count -= results.size();
   const Assignment& assignment = block.attempt->assignment;
@@ -197,6 +249,10 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     if (!result.is_abandoned) add_selection_time(block, result.selection_time, now);
     if (block.stages[index] == EventStage::kEnded) continue;
     const Verdict& verdict = result.verdict;
+    if (block.has_histograms && !result.is_abandoned)
+      histograms_.add_event(assignment.attempt, index, &verdict);
+    const SlotTimes times{to_microseconds(now - block.build_end_time - result.selection_time),
+                          to_microseconds(result.selection_time)};
     const PathList paths = apply_prescales(verdict.fired_paths, block.attempt->menu->prescales,
                                            assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
@@ -204,16 +260,20 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
           .push_back(index);
     } else if (paths.empty() && !verdict.error) {
       sample_event(block, index, 0, paths, now);
-      ProgressReport& progress =
-          sender_.add_rejected(assignment, {index, block.payload_sizes[index], verdict.fired_paths},
-                               block.get_exempt_sources(index));
+      AttemptProgress& progress = sender_.add_rejected(
+          assignment,
+          {static_cast<uint16_t>(index), block.payload_sizes[index], verdict.fired_paths,
+           CompactDuration::from_microseconds(times.selection)},
+          block.get_exempt_sources(index));
+      if (assignment.is_pooled) progress.owners.push_back(owner);
+      if (is_late(*block.attempt, index, latency_limit_, now))
+        sender_.add_late_verdict(progress, {static_cast<uint16_t>(index), block.times, times});
       add_conditions(progress.conditions, assignment, verdict);
-      sender_.handle_verdict(block.attempt->start_time, now);
       end_event(block, index);
     } else {
       const bool is_complete = assignment.masked_sources == block.get_exempt_sources(index);
-      const int flags =
-          (is_complete ? 0 : kEventIncomplete) | (verdict.error ? kEventSelectionError : 0);
+      int flags = (is_complete ? 0 : kEventIncomplete) | (verdict.error ? kEventSelectionError : 0);
+      if (!verdict.error && block.attempt->menu->reduction.is_reduced(paths)) flags = kEventReduced;
       sample_event(block, index, flags, paths, now);
       const PathView high_paths = get_high_paths(paths);
       keep_event(block,
@@ -221,7 +281,9 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
                    static_cast<uint16_t>(flags),
                    get_path_mask(paths),
                    {high_paths.begin(), high_paths.end()}},
-                  verdict},
+                  verdict,
+                  times,
+                  owner},
                  now);
     }
   }
@@ -229,7 +291,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
 
 void BlockSelector::add_selection_time(const Block& block, Duration selection_time, Time now) {
   const double capped_seconds = to_seconds(std::min(selection_time, latency_limit_));
-  SelectionTimes& times = get_progress(block).times;
+  SelectionTimes& times = sender_.get_times(block.attempt->assignment);
   ++times.event_count;
   times.slot_wait += std::max(now - block.build_end_time - selection_time, 0ns);
   times.selection += selection_time;
@@ -256,14 +318,36 @@ void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
 
 void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   block.stages[event.index] = EventStage::kStoring;
-  get_progress(block).storing_indices.push_back(event.index);
-  if (const size_t size = event.verdict.products.size(); size > 0) {
+  sender_.add_storing(block.attempt->assignment, event.index);
+  Bytes& products = event.verdict.products;
+  if (event.is_reduced()) {
+    products =
+        block.attempt->menu->reduction.select_products(event.get_paths(), std::move(products));
+  }
+  if (const size_t size = products.size(); size > 0) {
     block.product_sizes.resize(block.stages.size());
     block.product_sizes[event.index] = size;
     memory_.add_product_bytes(size);
   }
+  event.fragments = list_fragments(*block.attempt, event);
+  event.size_bytes = products.size();
+  for (const ByteView fragment : event.fragments) event.size_bytes += fragment.size();
+  block.unwritten_bytes += event.size_bytes;
+  Duration delay = 0ns;
+  if (event.is_reduced() && block.unwritten_bytes < kMinRecordBytes) {
+    delay = kMaxRecordDelay;
+  } else if (block.unwritten_bytes < kMinBatchBytes &&
+             selection_seconds_.get_value() < to_seconds(kMaxWriteDelay)) {
+    delay = kMaxWriteDelay;
+  }
+  if (now + delay < block.write_time) schedule_write(block, now + delay);
   block.unwritten_events.push_back(std::move(event));
-  sender_.handle_verdict(block.attempt->start_time, now);
+}
+
+void BlockSelector::schedule_write(Block& block, Time write_time) {
+  const AttemptId id = block.attempt->assignment.attempt;
+  write_times_.erase({std::exchange(block.write_time, write_time), id});
+  if (write_time != kNever) write_times_.emplace(write_time, id);
 }
 
 void BlockSelector::end_event(Block& block, uint32_t index) {
@@ -284,9 +368,11 @@ void BlockSelector::change_pool_count(int64_t change, Time now) {
 
 Time BlockSelector::advance(Time now) {
   for (const AttemptId id : changed_blocks_) {
-    write_batches(blocks_.at(id), now);
+    if (blocks_.at(id).pool_count == 0) write_batches(blocks_.at(id), now);
     return_events(blocks_.at(id));
   }
+  while (!write_times_.empty() && write_times_.begin()->first <= now)
+    write_batches(blocks_.at(write_times_.begin()->second), now);
   std::vector<OutcomeReport> stored;
   const Time deadline = writer_.advance(stored, now);
   for (OutcomeReport& report : stored) {
@@ -294,58 +380,81 @@ Time BlockSelector::advance(Time now) {
     const uint32_t first_index =
         report.outcome.first_event - block.attempt->assignment.events.first;
     for (const KeptEvent& kept : report.outcome.kept) end_event(block, first_index + kept.index);
-    sender_.add_outcome(std::move(report), block.attempt->start_time, now);
+    sender_.add_outcome(std::move(report));
   }
   for (const AttemptId id : changed_blocks_) {
     const auto block = blocks_.find(id);
     if (block == blocks_.end() || block->second.held_count + block->second.pool_count > 0) continue;
     block->second.attempt->phase = Attempt::kEnded;
+    sender_.handle_block_end(block->second.attempt->assignment);
     blocks_.erase(block);
-    sender_.handle_block_end();
   }
   changed_blocks_.clear();
   limit_products(now);
-  return std::min(deadline, check_stall(now));
+  return std::min(
+      {deadline, check_stall(now), write_times_.empty() ? kNever : write_times_.begin()->first});
 }
 
-// Each batch takes consecutive events that lack the same masked sources.
+// A batch takes selected events with equal conditions and numbers of attempts, or consecutive
+// unselected ones, that lack the same masked sources.
 void BlockSelector::write_batches(Block& block, Time now) {
   std::vector<UnwrittenEvent>& events = block.unwritten_events;
-  std::ranges::sort(events, {}, &KeptEvent::index);
-  const Attempt& attempt = *block.attempt;
+  const auto get_group = [&](const UnwrittenEvent& event) {
+    return std::tuple(event.owner.has_value(), event.owner && event.owner->is_repeated,
+                      std::string_view(event.verdict.conditions_version),
+                      block.get_exempt_sources(event.index));
+  };
+  std::ranges::sort(events, {},
+                    [&](const auto& event) { return std::pair(get_group(event), event.index); });
+  Attempt& attempt = *block.attempt;
   const size_t source_count = attempt.builder->get_source_count();
   const size_t max_count =
       kMaxOutcomeSize / 2 /
       (sizeof(KeptEvent) + std::min(block.missing.size(), source_count) * sizeof(MissingRange));
   for (auto event = events.begin(); event != events.end();) {
     const uint32_t first_index = event->index;
+    const auto group = get_group(*event);
+    const std::optional<SlotOwner> owner = event->owner;
     BlockOutcome outcome{attempt.assignment.run, attempt.assignment.events.first + first_index};
     std::vector<PathList> fired_paths;
-    std::vector<Bytes> trailers;
+    std::vector<SlotTimes> slot_times;
+    std::vector<BatchWriter::EventContents> contents;
     std::vector<ReportedConditions> conditions;
-    std::vector<SourceId> exempt_sources = block.get_exempt_sources(first_index);
     size_t output_bytes = 0;
-    for (; event != events.end() && event->index == first_index + outcome.event_count; ++event) {
-      const uint64_t payload_bytes = outcome.payload_bytes + block.payload_sizes[event->index];
-      const uint64_t header_bytes = outcome.event_count * source_count * sizeof(FragmentHeader);
+    uint64_t batch_bytes = 0;
+    for (; event != events.end() && get_group(*event) == group; ++event) {
+      const uint32_t index = event->index - first_index;
+      batch_bytes += event->size_bytes;
       if (outcome.event_count > 0 &&
-          (payload_bytes + header_bytes > kMaxBatchBytes || outcome.event_count >= max_count ||
-           output_bytes > kMaxBatchOutputBytes ||
-           block.get_exempt_sources(event->index) != exempt_sources)) {
+          (batch_bytes > kMaxBatchBytes || outcome.kept.size() >= max_count ||
+           output_bytes > kMaxBatchOutputBytes || (!owner && index > outcome.event_count))) {
         break;
       }
-      outcome.payload_bytes = payload_bytes;
+      outcome.payload_bytes += block.payload_sizes[event->index];
       fired_paths.push_back(event->verdict.fired_paths);
+      slot_times.push_back(event->times);
       add_conditions(conditions, attempt.assignment, event->verdict);
       const EventContext context{attempt.assignment.luminosity_block,
                                  get_trigger_type(attempt.assignment.trigger_types, event->index),
                                  event->verdict.conditions_version};
-      trailers.push_back(encode_event_trailer(outcome.first_event + outcome.event_count, context,
-                                              event->high_paths, event->verdict.products));
-      output_bytes += PathView(fired_paths.back()).size_bytes() + trailers.back().size();
-      outcome.kept.emplace_back(*event).index = outcome.event_count++;
+      const std::optional<Duration> trigger_time =
+          event->fragments.empty() ? find_trigger_time(*attempt.builder, event->index)
+                                   : std::nullopt;
+      contents.push_back(
+          {std::move(event->fragments),
+           encode_event_trailer(outcome.first_event + index, context, event->high_paths,
+                                event->verdict.products, trigger_time)});
+      output_bytes += PathView(fired_paths.back()).size_bytes() + contents.back().trailer.size();
+      outcome.kept.emplace_back(*event).index = index;
+      if (event->owner != owner) outcome.kept.back().filter = event->owner->filter;
+      outcome.event_count = index + 1;
     }
-    outcome.missing = slice_missing_ranges(block.missing, first_index, outcome.event_count);
+    // Selected events lack only masked sources, as the first one does.
+    outcome.missing =
+        slice_missing_ranges(block.missing, first_index, owner ? 1 : outcome.event_count);
+    if (owner) {
+      for (MissingRange& range : outcome.missing) range.count = outcome.event_count;
+    }
     writer_.add_batch(block.attempt,
                       {.outcome = std::move(outcome),
                        .gaps = attempt.gaps,
@@ -354,10 +463,15 @@ void BlockSelector::write_batches(Block& block, Time now) {
                        .menu_id = attempt.menu->id,
                        .fired_paths = std::move(fired_paths),
                        .conditions = std::move(conditions),
-                       .exempt_sources = std::move(exempt_sources)},
-                      std::move(trailers), now);
+                       .exempt_sources = block.get_exempt_sources(first_index),
+                       .attempt_times = block.times,
+                       .slot_times = std::move(slot_times),
+                       .owner = owner},
+                      std::move(contents), now);
   }
   events.clear();
+  block.unwritten_bytes = 0;
+  schedule_write(block, kNever);
 }
 
 void BlockSelector::return_events(Block& block) {

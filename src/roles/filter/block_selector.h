@@ -1,11 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/moving_average.h"
 #include "roles/filter/attempt.h"
 #include "roles/filter/event_sampler.h"
 #include "roles/filter/filter_settings.h"
+#include "roles/filter/histogram_accumulator.h"
+#include "roles/filter/pool/slot_borrower.h"
 #include "roles/filter/replication/batch_writer.h"
 #include "roles/filter/report_sender.h"
 
@@ -18,8 +21,9 @@ class BlockSelector {
  public:
   /// The slots count as stalled after at least `hedge_timeout` without a verdict. The references
   /// must outlive the selector.
-  BlockSelector(const FilterSettings& settings, SelectionPool& pool, EventMemory& memory,
-                BatchWriter& writer, ReportSender& sender, EventSampler& sampler);
+  BlockSelector(const FilterSettings& settings, SlotBorrower& pool, EventMemory& memory,
+                BatchWriter& writer, ReportSender& sender, EventSampler& sampler,
+                HistogramAccumulator& histograms);
 
   /// The builder of `attempt` must be complete.
   void add_block(const std::shared_ptr<Attempt>& attempt, Time now);
@@ -40,10 +44,15 @@ class BlockSelector {
  private:
   struct UnwrittenEvent : KeptEvent {
     Verdict verdict;
+    SlotTimes times;
+    std::optional<SlotOwner> owner;   // Unset if it is not selected.
+    std::vector<ByteView> fragments;  // Those to store.
+    uint64_t size_bytes = 0;          // Of `fragments` and the products.
   };
   struct Block {
     std::shared_ptr<Attempt> attempt;
     Time build_end_time;
+    AttemptTimes times;
     std::vector<MissingRange> missing;
     std::vector<std::vector<SourceId>> exempt_sources;  // By event; see ProgressReport.
     std::vector<uint32_t> payload_sizes;                // By event.
@@ -51,27 +60,29 @@ class BlockSelector {
     std::vector<EventStage> stages;                     // By event.
     uint32_t held_count = 0;                            // The events that have not ended.
     SelectionJob unsubmitted;  // Its events wait for memory for their products.
-    SelectionPool::JobId job = 0;
+    SlotBorrower::JobId job = 0;
     uint32_t pool_count = 0;  // The events that the pool has not returned.
     std::vector<UnwrittenEvent> unwritten_events;
+    uint64_t unwritten_bytes = 0;
+    Time write_time = kNever;  // The deadline of `unwritten_events`.
     std::vector<uint32_t> abandoned_indices;
+    bool has_histograms = false;
 
     std::vector<SourceId> get_exempt_sources(uint32_t index) const {
       return exempt_sources.empty() ? std::vector<SourceId>() : exempt_sources[index];
     }
   };
 
-  ProgressReport& get_progress(const Block& block) {
-    return sender_.get_progress(block.attempt->assignment);
-  }
   void submit_events(Block& block, Time now);
   void cancel_waiting_events();
   void limit_products(Time now);
-  void handle_results(Block& block, std::span<const EventResult> results, Time now);
+  void handle_results(Block& block, std::span<const EventResult> results, SlotOwner owner,
+                      Time now);
   void add_selection_time(const Block& block, Duration selection_time, Time now);
   void sample_event(Block& block, uint32_t index, uint16_t flags, const PathList& paths, Time now);
   void keep_event(Block& block, UnwrittenEvent event, Time now);
   void end_event(Block& block, uint32_t index);
+  void schedule_write(Block& block, Time write_time);
   void write_batches(Block& block, Time now);
   void return_events(Block& block);
   void change_pool_count(int64_t change, Time now);
@@ -79,13 +90,15 @@ class BlockSelector {
 
   Duration stall_timeout_;
   Duration latency_limit_;
-  SelectionPool& pool_;
+  SlotBorrower& pool_;
   EventMemory& memory_;
   BatchWriter& writer_;
   ReportSender& sender_;
   EventSampler& sampler_;
+  HistogramAccumulator& histograms_;
   std::map<AttemptId, Block> blocks_;
-  std::vector<AttemptId> changed_blocks_;  // Since the last `advance`.
+  std::vector<AttemptId> changed_blocks_;             // Since the last `advance`.
+  std::set<std::pair<Time, AttemptId>> write_times_;  // Each Block::write_time but kNever.
 
   int64_t pool_count_ = 0;
   Time pool_change_time_;

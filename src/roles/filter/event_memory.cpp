@@ -25,6 +25,17 @@ MutableByteView EventMemory::allocate(size_t size) {
   return {address, size};
 }
 
+MutableByteView EventMemory::allocate_guest(size_t size) {
+  const MutableByteView extent = allocate(size);
+  guest_bytes_ += extent.size();
+  return extent;
+}
+
+void EventMemory::release_guest(MutableByteView extent) {
+  guest_bytes_ -= extent.size();
+  release(extent);
+}
+
 void EventMemory::add_product_bytes(size_t size) {
   product_bytes_ += size;
   peak_bytes_ = std::max(peak_bytes_, get_used_bytes());

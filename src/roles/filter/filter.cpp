@@ -18,17 +18,19 @@ std::shared_ptr<Attempt> create_attempt(const Assignment& assignment,
 
 }  // namespace
 
-Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transport,
+Filter::Filter(const FilterSettings& settings, uint16_t index, uint64_t seed, Transport& transport,
                SelectionPool& selection)
     : transport_(transport),
       selection_(selection),
       manager_(transport),
       memory_(selection.get_event_memory()),
-      puller_(settings.pull, settings.latency_limit, settings.source_count, transport, memory_,
-              attempts_, counters_, combine_seeds(seed, 0)),
+      puller_(settings.pull, settings.latency_limit, ReadoutLayout(settings.first_sources),
+              transport, memory_, attempts_, counters_, combine_seeds(seed, 0)),
       writer_(settings.members, transport, combine_seeds(seed, 1)),
       sender_(manager_, settings.hedge_timeout),
-      selector_(settings, selection, memory_, writer_, sender_, sampler_) {
+      histograms_(transport, selection, settings.members),
+      pool_(settings, index, combine_seeds(seed, 2), transport, selection, memory_),
+      selector_(settings, pool_.get_borrower(), memory_, writer_, sender_, sampler_, histograms_) {
   puller_.set_filter_count(settings.members.filter_count);
   puller_.set_answered_types(settings.answered_types);
 }
@@ -37,21 +39,27 @@ void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
   if (peer.role == Role::kReadout) puller_.handle_connect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_connect(peer.index);
+  if (peer.role == Role::kStorage) histograms_.set_connected(peer.index, true);
+  if (peer.role == Role::kFilter) pool_.handle_connect(peer.index);
 }
 
 void Filter::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer.role == Role::kReadout) puller_.handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_disconnect(peer.index);
+  if (peer.role == Role::kStorage) histograms_.set_connected(peer.index, false);
+  if (peer.role == Role::kFilter) pool_.handle_disconnect(peer.index);
 }
 
 PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
+  if (frame.peer.role == Role::kFilter) return pool_.get_payload_target(frame);
   if (frame.peer.role != Role::kReadout) return {};
   return frame.type == RawWrite::kType ? writer_.get_raw_writer().get_payload_target(frame)
                                        : puller_.get_payload_target(frame);
 }
 
 bool Filter::handle_message(const Frame& frame, Time now) {
+  if (frame.peer.role == Role::kFilter) return pool_.handle_message(frame, now);
   if (frame.peer.role == Role::kReadout) {
     if (frame.type != RawWrite::kType) return puller_.handle_response(frame, now);
     return writer_.get_raw_writer().handle_write(frame, manager_.get_status().position.sequence,
@@ -76,12 +84,24 @@ bool Filter::handle_message(const Frame& frame, Time now) {
                                       }) ||
          dispatch_message<ManagerStatus>(
              frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); }) ||
+         dispatch_message<WinningEvents>(
+             frame, [&](const auto& wins) { histograms_.handle_wins(wins, now); }) ||
          menus_.handle_message(frame) || manager_.handle_witness_request(frame) ||
          dispatch_message<FilterExclusion>(frame,
                                            [&](const FilterExclusion& exclusion) {
                                              if (exclusion.epoch >= manager_.get_status().epoch)
                                                exclusion_ = exclusion;
                                            }) ||
+         dispatch_message<PoolLayout>(frame,
+                                      [&](const PoolLayout& layout) {
+                                        if (layout.epoch >= manager_.get_status().epoch)
+                                          pool_.handle_layout(layout);
+                                      }) ||
+         dispatch_message<PoolProbe>(frame,
+                                     [&](const PoolProbe& probe) {
+                                       if (probe.source) puller_.test_source(*probe.source, now);
+                                       status_time_ = {};
+                                     }) ||
          dispatch_message<Cancellation>(frame, [&](const Cancellation& cancellation) {
            if (!is_current(cancellation.epoch, cancellation.run)) return;
            for (const std::shared_ptr<Attempt>& attempt : attempts_) {
@@ -109,7 +129,10 @@ Time Filter::advance(Time now) {
       ++unbuilt_count;
     }
   }
+  deadline = std::min(deadline, pool_.advance(needs_guest_memory(), now));
   deadline = std::min(deadline, selector_.advance(now));
+  deadline = std::min(deadline, histograms_.advance(now));
+  if (pool_.get_borrower().is_changed()) deadline = now;
   for (const RawReport& report : writer_.take_raw_reports()) manager_.send(report);
   const size_t ended_count = std::erase_if(
       attempts_, [](const auto& attempt) { return attempt->phase == Attempt::kEnded; });
@@ -135,6 +158,10 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
     writer_.get_raw_writer().cancel_batches();
   }
   sender_.handle_status(status, now);
+  histograms_.handle_status(status, now);
+  selection_.set_progress({status.run, status.state == RunState::kStopped
+                                           ? RunProgress::kAllBlocks
+                                           : status.closed_block_count});
   puller_.handle_status(status);
   writer_.handle_status(status);
   writer_.poll_credits(now);  // An idle filter measures the round trip without a queue.
@@ -216,8 +243,18 @@ Time Filter::report_contacts(Time now) {
   return puller_.get_probe_deadline();
 }
 
+// True if a block is so large that the events of other builders could keep it out for ever.
+bool Filter::needs_guest_memory() const {
+  return std::ranges::any_of(attempts_, [this](const auto& attempt) {
+    return attempt->phase < Attempt::kSelecting &&
+           attempt->assignment.estimated_bytes + memory_.get_guest_bytes() >
+               memory_.get_capacity() / 4 * 3;
+  });
+}
+
 std::optional<NodeId> Filter::find_blocking_node() const {
   if (const auto source = puller_.find_blocking_source()) return NodeId{Role::kReadout, *source};
+  if (manager_.get_status().is_storage_absent) return std::nullopt;
   if (const auto node = writer_.find_blocking_node()) return NodeId{Role::kStorage, *node};
   return std::nullopt;
 }
@@ -230,7 +267,11 @@ uint16_t Filter::count_blocking_nodes() const {
 // True if the manager must learn soon that the filter can, or cannot, take a block.
 bool Filter::has_urgent_status(size_t unbuilt_count) const {
   return status_.slot_count != selection_.get_slot_count() ||
-         status_.is_selection_stalled != selector_.is_stalled() ||
+         status_.pool != pool_.get_peers().get_pool() ||
+         status_.reachable_slot_count != pool_.get_peers().get_reachable_slot_count() ||
+         status_.may_lend != pool_.may_lend() ||
+         (!pool_.may_lend() && (status_.guest_count > 0) != (pool_.get_guest_count() > 0)) ||
+         status_.is_selection_stalled != is_selection_stalled() ||
          status_.is_storage_unreachable != writer_.is_storage_unreachable() ||
          (status_.waiting_block_count < puller_.count_waiting_attempts() &&
           unbuilt_count >= kMinBuildCredits + status_.waiting_block_count) ||
@@ -262,7 +303,7 @@ void Filter::send_status(Time now) {
   counters_.load = load_meter_.get_load();
   status_ = {.slot_count = selection_.get_slot_count(),
              .byte_credits = selector_.estimate_byte_credits(),
-             .is_selection_stalled = selector_.is_stalled(),
+             .is_selection_stalled = is_selection_stalled(),
              .blocked_on = find_blocking_node(),
              .blocking_node_count = count_blocking_nodes(),
              .late_sources = puller_.get_latency().list_late_sources(),
@@ -274,7 +315,14 @@ void Filter::send_status(Time now) {
              .worker_bytes = selection_.get_usage().memory_size,
              .lost_worker_count = selection_.get_usage().lost_worker_count,
              .pull = puller_.get_counters(),
-             .is_storage_unreachable = writer_.is_storage_unreachable()};
+             .is_storage_unreachable = writer_.is_storage_unreachable(),
+             .address = transport_.get_listen_address(),
+             .pool = pool_.get_peers().get_pool(),
+             .reachable_slot_count = pool_.get_peers().get_reachable_slot_count(),
+             .guest_count = pool_.get_guest_count(),
+             .may_lend = pool_.may_lend(),
+             .is_dispatching = pool_.is_dispatching(),
+             .oldest_slot_owner = pool_.get_borrower().find_oldest_slot_owner()};
   slowest_source_ = puller_.get_latency().find_slowest();
   manager_.send(status_);
 }

@@ -3,6 +3,7 @@
 #include "roles/common/manager_follower.h"
 #include "roles/filter/block_selector.h"
 #include "roles/filter/filter_settings.h"
+#include "roles/filter/pool/pool_member.h"
 #include "roles/filter/pull/fragment_puller.h"
 #include "wire/filter_messages.h"
 #include "wire/load_meter.h"
@@ -16,7 +17,7 @@ class Filter final : public Node {
  public:
   /// `seed` must differ at each start of each filter. The references must outlive the filter, and
   /// `selection` must not call back after its destruction.
-  Filter(const FilterSettings& settings, uint64_t seed, Transport& transport,
+  Filter(const FilterSettings& settings, uint16_t index, uint64_t seed, Transport& transport,
          SelectionPool& selection);
 
   void handle_connect(NodeId peer, Time now) override;
@@ -24,6 +25,7 @@ class Filter final : public Node {
   void handle_membership(const Membership& members, Time /*now*/) override {
     puller_.set_filter_count(members.filter_count);
     writer_.handle_membership(members);
+    histograms_.set_members(members);
   }
   PayloadTarget get_payload_target(const Frame& frame, Time now) override;
   bool handle_message(const Frame& frame, Time now) override;
@@ -38,6 +40,8 @@ class Filter final : public Node {
   Time report_contacts(Time now);
   bool has_urgent_status(size_t unbuilt_count) const;
   [[nodiscard]] bool restart_oversized_event();
+  bool needs_guest_memory() const;
+  bool is_selection_stalled() const { return selector_.is_stalled() || pool_.is_stalled(); }
   std::optional<NodeId> find_blocking_node() const;
   uint16_t count_blocking_nodes() const;
   Time get_report_time(size_t unbuilt_count) const;
@@ -56,6 +60,8 @@ class Filter final : public Node {
   BatchWriter writer_;
   ReportSender sender_;
   EventSampler sampler_{transport_};
+  HistogramAccumulator histograms_;
+  PoolMember pool_;
   BlockSelector selector_;
   RunNumber run_ = 0;
   FilterExclusion exclusion_;

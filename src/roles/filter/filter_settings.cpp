@@ -6,11 +6,13 @@
 namespace talvik {
 
 FilterSettings::FilterSettings(const Config& config)
-    : source_count(config.cluster.readouts),
-      members(get_membership(config)),
+    : members(get_membership(config)),
       pull(config.pull),
       hedge_timeout(config.manager.hedge_timeout),
       latency_limit(config.manager.latency_limit),
-      answered_types(list_answered_types(config)) {}
+      answered_types(list_answered_types(config)) {
+  for (SourceId source = 0; source < config.cluster.readouts; ++source)
+    first_sources.push_back(config.nodes.at({Role::kReadout, source}).first_source);
+}
 
 }  // namespace talvik

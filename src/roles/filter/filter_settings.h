@@ -12,7 +12,7 @@ struct Config;
 struct FilterSettings {
   FilterSettings(const Config& config);
 
-  uint16_t source_count;
+  std::vector<SourceId> first_sources;  ///< By source: see NodeConfig::first_source.
   Membership members;
   PullConfig pull;
   Duration hedge_timeout;

@@ -23,6 +23,7 @@ bool MenuFollower::handle_message(const Frame& frame) {
 bool MenuFollower::handle_announcement(const MenuAnnouncement& announcement) {
   const CompactMenu& compact = announcement.menu;
   AttemptMenu menu{compact.compute_id(), compact.selection_id, compact.description_id};
+  menu.reduction = compact.reduction;
   for (const auto& [path, prescale] : compact.prescales) {
     if (path >= kMaxPathCount || !is_valid_prescale(prescale)) return false;
     menu.prescales.resize(std::max<size_t>(menu.prescales.size(), path + 1), 1);

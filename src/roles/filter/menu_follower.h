@@ -13,6 +13,7 @@ struct AttemptMenu {
   uint64_t selection_id = 0;
   uint64_t description_id = 0;
   std::vector<double> prescales;  ///< See apply_prescales.
+  Reduction reduction;
 };
 
 /// Makes a filter's pool run the selections that the active manager asks for, and reports on them.

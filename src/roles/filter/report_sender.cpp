@@ -5,8 +5,10 @@
 namespace talvik {
 namespace {
 
-// Of one ProgressReport, before its last event. kMaxBlockEvents bounds its other fields.
-constexpr size_t kMaxPathBytes = 1 << 20;
+// Of one ProgressReport, before its last attempt or event.
+constexpr size_t kMaxProgressBytes = 4 << 20;
+// Of an event in an AttemptProgress, without its paths.
+constexpr size_t kMaxEventBytes = 16;
 
 }  // namespace
 
@@ -14,7 +16,8 @@ void ReportSender::handle_assignment(const Assignment& assignment, bool is_only_
   policy_ = assignment.report_policy;
   clock_offset_ = assignment.send_time - now.time_since_epoch();
   if (is_only_block) report_time_ = now;
-  while (!entries_.empty() && entries_.front().events.end <= assignment.decided_below) {
+  while (!entries_.empty() &&
+         remove_released_events(entries_.front(), {assignment.decided_below})) {
     entries_.pop_front();
   }
 }
@@ -24,70 +27,86 @@ void ReportSender::handle_status(const ManagerStatus& status, Time now) {
   release_reports(status.released);
 }
 
-ProgressReport& ReportSender::get_progress(const Assignment& assignment) {
-  const auto found = std::ranges::find(progress_, assignment.attempt, &ProgressReport::attempt);
-  return found != progress_.end() ? *found : add_progress(assignment);
-}
-
-ProgressReport& ReportSender::add_rejected(const Assignment& assignment, RejectedEvent event,
-                                           const std::vector<SourceId>& exempt_sources) {
+ReportSender::UnsentProgress& ReportSender::get_report(
+    const Assignment& assignment, const std::vector<SourceId>& exempt_sources) {
   const auto found = std::ranges::find_if(progress_, [&](const UnsentProgress& report) {
-    return report.attempt == assignment.attempt && report.path_bytes < kMaxPathBytes &&
-           (report.rejected.empty() || report.exempt_sources == exempt_sources);
+    return report.run == assignment.run && report.menu_id == assignment.menu_id &&
+           report.trigger_incarnation == assignment.trigger_incarnation &&
+           report.masked_sources == assignment.masked_sources &&
+           report.exempt_sources == exempt_sources && report.byte_count < kMaxProgressBytes;
   });
-  UnsentProgress& report = found != progress_.end() ? *found : add_progress(assignment);
-  if (report.rejected.empty()) report.exempt_sources = exempt_sources;
-  report.path_bytes += PathView(event.fired_paths).size_bytes();
-  report.rejected.push_back(std::move(event));
-  return report;
-}
-
-ReportSender::UnsentProgress& ReportSender::add_progress(const Assignment& assignment) {
+  if (found != progress_.end()) return *found;
   return progress_.emplace_back(
-      UnsentProgress{{.run = assignment.run,
-                      .attempt = assignment.attempt,
-                      .events = assignment.events,
-                      .trigger_incarnation = assignment.trigger_incarnation,
-                      .masked_sources = assignment.masked_sources,
-                      .menu_id = assignment.menu_id}});
+      UnsentProgress{{assignment.run, assignment.trigger_incarnation, assignment.masked_sources,
+                      assignment.menu_id, exempt_sources}});
 }
 
-// A deadline that has passed causes no report, because under a backlog every event is late.
-void ReportSender::handle_verdict(Time start_time, Time now) {
+AttemptProgress& ReportSender::get_progress(UnsentProgress& report, const Assignment& assignment) {
+  const auto found =
+      std::ranges::find(report.attempts, assignment.attempt, &AttemptProgress::attempt);
+  if (found != report.attempts.end()) return *found;
+  report.byte_count += sizeof(AttemptProgress) + assignment.events.count * kMaxEventBytes;
+  return report.attempts.emplace_back(AttemptProgress{assignment.attempt, assignment.events});
+}
+
+SelectionTimes& ReportSender::get_times(const Assignment& assignment) {
+  std::optional<SelectionTimes>& times = get_report(assignment).times;
+  return times ? *times : times.emplace();
+}
+
+AttemptProgress& ReportSender::add_rejected(const Assignment& assignment, RejectedEvent event,
+                                            const std::vector<SourceId>& exempt_sources) {
+  UnsentProgress& report = get_report(assignment, exempt_sources);
+  report.byte_count += PathView(event.fired_paths).size_bytes();
+  AttemptProgress& progress = get_progress(report, assignment);
+  progress.rejected.push_back(std::move(event));
+  token_count_ = std::min(token_count_ + 1, kMaxTokenCount);
   has_verdicts_ = true;
-  const Time deadline = start_time + policy_.max_hold_time;
-  if (now < deadline) deadline_ = std::min(deadline_, deadline);
+  return progress;
 }
 
-void ReportSender::add_outcome(OutcomeReport report, Time start_time, Time now) {
+void ReportSender::add_late_verdict(AttemptProgress& progress, const LateVerdict& verdict) {
+  if (token_count_ < kTokensPerLateVerdict) return;
+  token_count_ -= kTokensPerLateVerdict;
+  progress.late_verdicts.push_back(verdict);
+}
+
+void ReportSender::add_storing(const Assignment& assignment, uint32_t index) {
+  get_progress(get_report(assignment), assignment).storing_indices.push_back(index);
+  has_verdicts_ = true;
+}
+
+void ReportSender::add_outcome(OutcomeReport report) {
   outcomes_.push_back(std::move(report));
-  handle_verdict(start_time, now);
+  has_verdicts_ = true;
 }
 
-void ReportSender::handle_build_end() {
-  if (std::exchange(policy_.awaits_build, false)) deadline_ = Time{};
+void ReportSender::add_build(const Assignment& assignment, const BuildTimes& times) {
+  get_progress(get_report(assignment), assignment).build = times;
+  is_urgent_ |= std::exchange(policy_.awaits_build, false);
 }
 
-void ReportSender::handle_block_end() {
-  if (has_verdicts_) deadline_ = Time{};
+// The blocks of a pool's builder end at random times. As many reports at a regular interval halve
+// the mean wait of a verdict, and bound it.
+void ReportSender::handle_block_end(const Assignment& assignment) {
+  is_urgent_ |= has_verdicts_ && !assignment.is_pooled;
 }
 
 Time ReportSender::get_due_time(bool holds_block) const {
-  if (has_verdicts_) return std::min(deadline_, report_time_ + policy_.report_interval);
-  const Duration heartbeat_interval = std::max(policy_.report_interval, min_heartbeat_interval_);
-  return std::min(deadline_, holds_block ? report_time_ + heartbeat_interval : kNever);
+  if (is_urgent_) return Time{};
+  if (has_verdicts_) return report_time_ + policy_.report_interval;
+  return holds_block ? report_time_ + std::max(policy_.report_interval, min_heartbeat_interval_)
+                     : kNever;
 }
 
 void ReportSender::send_reports(Time now) {
   report_time_ = now;
-  deadline_ = kNever;
-  has_verdicts_ = false;
+  is_urgent_ = has_verdicts_ = false;
   for (ProgressReport& report : progress_) send_progress(std::move(report));
   progress_.clear();
   for (OutcomeReport& report : outcomes_) {
     manager_.send(report);
-    const EventInterval events = report.outcome.get_events();
-    entries_.push_back({events, std::move(report)});
+    entries_.emplace_back(std::move(report));
   }
   outcomes_.clear();
   manager_.send(ReportEnd{now.time_since_epoch() + clock_offset_});
@@ -95,22 +114,39 @@ void ReportSender::send_reports(Time now) {
 
 void ReportSender::send_progress(ProgressReport report) {
   manager_.send(report);
-  if (report.rejected.empty()) return;
-  report.build.reset();
-  report.times = {};
-  const auto [lowest, highest] = std::ranges::minmax(report.rejected, {}, &RejectedEvent::index);
-  const EventNumber first = report.events.first;
-  entries_.push_back({{first + lowest.index, first + highest.index + 1}, std::move(report)});
+  std::erase_if(report.attempts, [](const auto& progress) { return progress.rejected.empty(); });
+  if (report.attempts.empty()) return;
+  report.times.reset();
+  for (AttemptProgress& progress : report.attempts) progress.build.reset();
+  entries_.emplace_back(std::move(report));
 }
 
 void ReportSender::repeat_reports() {
   for (const Entry& entry : entries_) {
-    std::visit([this](const auto& report) { manager_.send(report); }, entry.report);
+    std::visit([this](const auto& report) { manager_.send(report); }, entry);
   }
 }
 
 void ReportSender::release_reports(const ReleaseState& released) {
-  std::erase_if(entries_, [&](const Entry& entry) { return released.contains(entry.events); });
+  std::deque<Entry> entries = std::exchange(entries_, {});
+  for (Entry& entry : entries) {
+    if (!remove_released_events(entry, released)) entries_.push_back(std::move(entry));
+  }
+}
+
+// Returns true if no event is left. One report may have fresh events, and events of a backlog that
+// lies minutes before them.
+bool ReportSender::remove_released_events(Entry& entry, const ReleaseState& released) {
+  if (const auto* report = std::get_if<OutcomeReport>(&entry))
+    return released.contains(report->outcome.get_events());
+  std::vector<AttemptProgress>& attempts = std::get<ProgressReport>(entry).attempts;
+  std::erase_if(attempts, [&](const AttemptProgress& progress) {
+    return std::ranges::all_of(progress.rejected, [&](const RejectedEvent& rejected) {
+      const EventNumber event = progress.events.first + rejected.index;
+      return released.contains({event, event + 1});
+    });
+  });
+  return attempts.empty();
 }
 
 }  // namespace talvik

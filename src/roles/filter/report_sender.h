@@ -21,17 +21,17 @@ class ReportSender {
   void handle_assignment(const Assignment& assignment, bool is_only_block, Time now);
   void handle_status(const ManagerStatus& status, Time now);
 
-  /// Returns the first unsent report of an attempt. The reference is valid until the next call.
-  ProgressReport& get_progress(const Assignment& assignment);
-  /// Adds `event` to an unsent report that has its `exempt_sources` and room for its paths, and
-  /// returns that report.
-  ProgressReport& add_rejected(const Assignment& assignment, RejectedEvent event,
-                               const std::vector<SourceId>& exempt_sources);
-  /// Notes that a report has a new verdict, of a block whose assignment arrived at `start_time`.
-  void handle_verdict(Time start_time, Time now);
-  void add_outcome(OutcomeReport report, Time start_time, Time now);
-  void handle_build_end();
-  void handle_block_end();
+  /// The reference is valid until the next call of another method, as is that of add_rejected.
+  SelectionTimes& get_times(const Assignment& assignment);
+  /// Adds `event` to an unsent report that has its `exempt_sources` and room for its paths.
+  AttemptProgress& add_rejected(const Assignment& assignment, RejectedEvent event,
+                                const std::vector<SourceId>& exempt_sources);
+  /// Adds `verdict` to `progress`, unless late verdicts have used up their share of the bytes.
+  void add_late_verdict(AttemptProgress& progress, const LateVerdict& verdict);
+  void add_storing(const Assignment& assignment, uint32_t index);
+  void add_outcome(OutcomeReport report);
+  void add_build(const Assignment& assignment, const BuildTimes& times);
+  void handle_block_end(const Assignment& assignment);
   void send_return(const BlockReturn& block_return) { manager_.send(block_return); }
 
   Duration get_report_interval() const { return policy_.report_interval; }
@@ -43,16 +43,21 @@ class ReportSender {
   void release_reports(const ReleaseState& released);
 
  private:
-  struct Entry {
-    EventInterval events;
-    std::variant<ProgressReport, OutcomeReport> report;
-  };
+  // In an overload every event is late, so a token bucket limits LateVerdicts to 0.2% of the
+  // bytes of the RejectedEvents. Each RejectedEvent adds one token.
+  static constexpr uint32_t kTokensPerLateVerdict = 1024;
+  static constexpr uint32_t kMaxTokenCount = 64 * kTokensPerLateVerdict;
+
+  using Entry = std::variant<ProgressReport, OutcomeReport>;
 
   struct UnsentProgress : ProgressReport {
-    size_t path_bytes = 0;
+    size_t byte_count = 0;  // Bounds the size of `attempts`.
   };
 
-  UnsentProgress& add_progress(const Assignment& assignment);
+  UnsentProgress& get_report(const Assignment& assignment,
+                             const std::vector<SourceId>& exempt_sources = {});
+  static AttemptProgress& get_progress(UnsentProgress& report, const Assignment& assignment);
+  static bool remove_released_events(Entry& entry, const ReleaseState& released);
   void send_progress(ProgressReport report);
 
   ManagerFollower& manager_;
@@ -62,8 +67,9 @@ class ReportSender {
 
   std::vector<UnsentProgress> progress_;  // This and the next are not yet sent.
   std::vector<OutcomeReport> outcomes_;
+  uint32_t token_count_ = kMaxTokenCount;
   bool has_verdicts_ = false;
-  Time deadline_ = kNever;
+  bool is_urgent_ = false;
   Time report_time_;
   std::deque<Entry> entries_;  // Sent, and not known to be committed.
 };

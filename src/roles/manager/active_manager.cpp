@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "ledger/decided_ranges.h"
 #include "roles/manager/run_control/trigger_reservations.h"
 #include "roles/manager/scheduling/filter_message_checks.h"
 #include "roles/manager/sources/mask_changes.h"
@@ -16,31 +17,40 @@ namespace {
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kStatusInterval = 50ms;
+// For storage nodes, while their answers would queue with the reports of the filters.
+constexpr Duration kCongestedStatusInterval = 150ms;
 constexpr Duration kProgressInterval = 1ms;
 // A gap this long between checks means that the manager itself was paused.
 constexpr Duration kPauseThreshold = 500ms;
 constexpr Duration kMinEpochDuration = 1s;
+// The sums of a lost filter never arrive.
+constexpr Duration kHistogramTimeout = 3s;
 
 }  // namespace
 
 ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transport,
-                             LogReplica& replica, RunClock& clock, Time now)
+                             LogReplica& replica, RunClock& clock, ProcessDirectory& processes,
+                             Time now)
     : settings_(settings),
       transport_(transport),
       replica_(replica),
       ledger_(replica.get_state()),
       clock_(clock),
+      processes_(processes),
       sources_(settings_, ledger_, now),
       storage_(settings_, transport, replica.get_tail(), now),
       scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
+      pools_(settings_.members, transport, replica.get_head().epoch),
       menus_(settings, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch, now),
-      commands_(settings_, sources_, ledger_, menus_),
+      commands_(settings_, sources_, ledger_, menus_, processes_,
+                std::bind_front(&ActiveManager::is_hung, this)),
       recovery_(settings_, ledger_, sources_, commands_.get_unmask_handshake(), now),
       bottleneck_(
           {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
           now),
       raw_batches_(settings_, ledger_, sources_, transport, now),
+      restarts_(settings_, ledger_, processes_, now),
       start_time_(now),
       adoption_end_(now + settings.get_announcement_time() + settings.hedge_timeout / 2),
       check_time_(now),
@@ -50,6 +60,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
 
 void ActiveManager::handle_connect(NodeId peer, Time now) {
   if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
+  if (peer.role == Role::kFilter) scheduler_.get_wins().send_wins(peer.index, now);
   transport_.send(peer, create_status(now));
 }
 
@@ -58,6 +69,7 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
   if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
+  if (peer.role == Role::kFilter) pools_.handle_disconnect(peer.index);
   if (peer.role == Role::kFilter) menus_.handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
 }
@@ -65,6 +77,7 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
 void ActiveManager::update_members(Time now) {
   scheduler_.get_filters().set_size(settings_.members.filter_count);
   scheduler_.get_filters().set_racks(settings_.members.filter_racks);
+  pools_.set_members(settings_.members);
   menus_.handle_membership_change();
   storage_.update_members(now);
 }
@@ -111,19 +124,23 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     const Time send_time = std::clamp(Time(end.manager_time), start_time_, now);
     scheduler_.get_filters().handle_report_end(filter, send_time, now);
     receive_delay_.add_round_trip(now - send_time);
+    assignments_.add_filter(filter);
   };
   const auto is_open = [this](RunNumber run) {
     return is_current_run(run) && ledger_.is_run_open();
   };
   const auto handle_block = [&](auto& message) {
     if (!is_well_formed(message)) return false;
-    if (is_open(message.run)) scheduler_.handle_message(filter, std::move(message), now);
+    if (!is_open(message.run)) return true;
+    assignments_.add_message(message);
+    scheduler_.handle_message(filter, std::move(message), now);
     return true;
   };
   const auto handle_outcome = [&](OutcomeReport& report) {
     if (!is_open(report.outcome.run)) return true;
     // The filter's file may have other failure domains. Storage separates copies that share one.
     if (!is_well_formed(report, ledger_.source_count)) return false;
+    assignments_.add_message(report);
     scheduler_.handle_message(filter, std::move(report), now);
     return true;
   };
@@ -135,10 +152,10 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     return menus_.handle_description(std::move(response.description));
   };
   const auto handle_contacts = [&](const ReadoutContacts& contacts) {
-    const FilterPool& pool = scheduler_.get_filters();
+    const FilterTable& table = scheduler_.get_filters();
     const bool is_unused =
-        pool.get_filter(filter).exclusions.any() && pool.get_usable_slot_count() > 0;
-    sources_.handle_contacts(contacts, pool.get_responsive_filter_count(), is_unused, now);
+        table.get_filter(filter).exclusions.any() && table.get_usable_slot_count() > 0;
+    sources_.handle_contacts(contacts, table.get_responsive_filter_count(), is_unused, now);
   };
   const auto handle_exclusion = [&](const FilterExclusion& exclusion) {
     quality_.restore_exclusion(filter, exclusion, ledger_);
@@ -167,7 +184,15 @@ void ActiveManager::extend_adoption(Time now) {
 
 bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
   const uint16_t node = frame.peer.index;
-  return dispatch_message<StorageStatus>(
+  const auto handle_totals = [this](HistogramTotals& totals) {
+    if (totals.run == ledger_.run &&
+        (histogram_totals_.run != totals.run ||
+         histogram_totals_.coverage.get_total() < totals.coverage.get_total())) {
+      histogram_totals_ = std::move(totals);
+    }
+  };
+  return dispatch_message<HistogramTotals>(frame, handle_totals) ||
+         dispatch_message<StorageStatus>(
              frame,
              [&](const auto& status) { return storage_.handle_status(node, status, now); }) ||
          dispatch_message<RelocationRequest>(
@@ -179,6 +204,7 @@ bool ActiveManager::handle_trigger_message(const Frame& frame, Time now) {
   const auto handle_records = [&](TriggerRecords& records) {
     if (records.span && !records.span->is_valid()) return false;
     if (is_current_run(records.run)) {
+      if (records.span) recovery_.handle_triggers(*records.span);
       clock_.handle_records(std::move(records), ledger_.decided_below, now);
     }
     return true;
@@ -199,15 +225,21 @@ bool ActiveManager::is_current_run(RunNumber run) {
 
 void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   commit_time_ = now;
+  assignments_.add_events(scheduler_.get_next_event());
   if (entry.previous_commit_time) has_untimed_outcomes_ = false;
   for (const LedgerRecord& record : entry.records) {
-    for_each_outcome(record, [&](const BlockOutcome& outcome) {
+    for_each_range(record, [&](RunNumber /*run*/, EventInterval events, uint16_t filter) {
       has_untimed_outcomes_ = true;
-      const Duration latency = clock_.get_event_age(outcome.first_event, now);
+      const Duration latency = clock_.get_event_age(events.first, now);
       latency_ = {latency_.sum + latency, std::max(latency_.max, latency), latency_.count + 1};
-      scheduler_.get_filters().add_decided_events(outcome.filter, outcome.event_count);
+      scheduler_.get_filters().add_decided_events(filter, events.count_events());
     });
-    if (std::holds_alternative<RunStart>(record)) trigger_.status = {};
+    if (std::holds_alternative<RunStateChange>(record))
+      histogram_deadline_ = now + kHistogramTimeout;
+    if (std::holds_alternative<RunStart>(record)) {
+      trigger_.status = {};
+      assignments_.start_run();
+    }
     if (const auto* notice = std::get_if<Notice>(&record);
         notice != nullptr && notice->kind == Notice::kRecovery) {
       spdlog::info("{}: {}", notice->code, notice->message);
@@ -218,9 +250,10 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   quality_.handle_commit(entry);
   recovery_.handle_commit(entry, now);
   raw_batches_.handle_commit(entry, now);
+  restarts_.handle_commit(entry, now);
   storage_.stream_entries();
   menus_.update(now);
-  commands_.handle_commit();
+  commands_.handle_commit(now);
   update_progress(now);
   // The trigger waits for these commits, and not for the next periodic status.
   if (std::ranges::any_of(entry.records, is_awaited_by_trigger)) {
@@ -284,6 +317,8 @@ void ActiveManager::run_periodic_checks(Time now) {
   if (ledger_.is_run_open() && !is_adopting_ &&
       !sources_.is_in_contact(progress_.slowest_source, trigger_.status, now))
     scheduler_.handle_source_outage(now);
+  storage_.update_absence(now);
+  scheduler_.set_storage_absent(storage_.is_absent());
   scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
   scheduler_.update_pressure(trigger_.status.busy_cause.has_value(),
                              sources_.is_any_buffer_nearly_full(),
@@ -291,14 +326,34 @@ void ActiveManager::run_periodic_checks(Time now) {
   bottleneck_.update_bottleneck(now);
   // An excluded filter that is the first to report is not the last one left.
   if (!is_adopting_) quality_.update_exclusions(scheduler_.get_fresh_event(), now);
+  if (!is_adopting_) pools_.send_layouts(scheduler_.get_filters());
   quality_.send_exclusions({replica_.get_head().epoch, ledger_.run, ledger_.position.sequence},
                            transport_);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
     previous_latency_ = std::exchange(latency_, {});
   }
+  advance_restart(now);
   is_progress_stale_ = true;
   broadcast_status(now);
+}
+
+void ActiveManager::advance_restart(Time now) {
+  processes_.query_etcd_members(now);
+  if (!is_adopting_ && restarts_.is_due(now)) {
+    ClusterStatus status{
+        .run = ledger_.run, .state = ledger_.state, .first_event = ledger_.first_event};
+    fill_cluster_status(status, now);
+    restarts_.advance(status, now);
+  }
+  const std::vector<NodeId>& drained_nodes = restarts_.get_drained_nodes();
+  if (drained_nodes == drained_nodes_) return;
+  const auto set_drained = [this](NodeId node, bool is_drained) {
+    if (node.role == Role::kStorage) return storage_.set_drained(node.index, is_drained);
+    scheduler_.get_filters().set_excluded(node.index, Exclusion::kRestarting, is_drained);
+  };
+  for (const NodeId node : std::exchange(drained_nodes_, drained_nodes)) set_drained(node, false);
+  for (const NodeId node : drained_nodes) set_drained(node, true);
 }
 
 bool ActiveManager::is_isolated(Time now) const {
@@ -328,9 +383,11 @@ void ActiveManager::write_entry(Time now) {
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
     recovery_.collect_reset(trigger_.status, run_time, records);
     disks_.collect_records(records);
+    restarts_.collect_records(records);
     storage_.collect_records(records, now);
   }
   clock_.get_timeline().collect_records(ledger_, clock_.get_lower_bound(now), records, now);
+  scheduler_.get_timer().collect_records(records, now);
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
   if (records.empty() && !(has_untimed_outcomes_ && entry.previous_commit_time)) return;
   replica_.write_entry(std::move(entry), storage_.get_trim_sequence(), now);
@@ -347,7 +404,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .run_duration = ledger_.run_duration,
           .run_time = clock_.get_lower_bound(now),
           .decided_below = ledger_.decided_below,
-          .released = ledger_.get_release_state(),
+          .released = storage_.is_absent() ? ledger_.get_latest_release_state()
+                                           : ledger_.get_release_state(),
           .down_sources = ledger_.down_sources,
           .masked_sources = list_open_masks(ledger_, find_next_trigger(ledger_, trigger_.status)),
           .unneeded_sources = list_unneeded_sources(ledger_),
@@ -360,16 +418,24 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .last_stamp = clock_.get_last_stamp(),
           .is_held_for_resync = find_counter_origin(ledger_, trigger_.status) == fired_end,
           .ledger_id = ledger_.ledger_id,
-          .is_count_final = is_count_final(ledger_)};
+          .is_count_final = is_count_final(ledger_),
+          .run_id = ledger_.trigger.run_id,
+          .cluster_version = ledger_.version,
+          .closed_block_count = ledger_.luminosity.luminosity_block,
+          .is_outage = bottleneck_.is_outage(),
+          .is_storage_absent = storage_.is_absent()};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(ledger_, status.run_time,
                                      status.trigger.emplace(create_trigger_control(ledger_)), now);
   status.trigger->confirmed_age = now - replica_.get_confirmation_time();
+  status.trigger->outage = bottleneck_.get_trigger_outage(now);
   recovery_.fill_control(*status.trigger);
   status.trigger->storage_limit = storage_.get_trigger_limit(
       progress_.mean_event_bytes, clock_.get_event_age(ledger_.decided_below, now), now);
+  status.assigned_end =
+      assignments_.get_assigned_end(ledger_.reservation.issued_end, settings_.members.filter_count);
   transport_.send(kTriggerId, status);
 }
 
@@ -385,6 +451,7 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.down_sources);
   encoder.write(status.masked_sources);
   encoder.write(status.writable_storage);
+  encoder.write(status.is_storage_absent);
   const bool has_changed = state != broadcast_state_;
   sources_.send_due_statuses(transport_, status, has_changed, now);
   const std::pair filter_sources(status.serving_sources, status.probed_sources);
@@ -396,6 +463,9 @@ void ActiveManager::broadcast_status(Time now) {
   broadcast_time_ = now;
 
   send_trigger_status(status, now);
+  const bool is_congested = scheduler_.get_filters().get_model().get_report_delay() > 0ns;
+  if (!has_changed && is_congested && now < storage_status_time_ + kCongestedStatusInterval) return;
+  storage_status_time_ = now;
   status.released.limit_gaps(0);
   status.assigned_end = scheduler_.get_next_event();
   const std::vector<uint64_t> reserves =

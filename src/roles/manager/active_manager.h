@@ -5,14 +5,18 @@
 #include "roles/manager/leadership/log_replica.h"
 #include "roles/manager/menus/prescale_scheduler.h"
 #include "roles/manager/receive_delay.h"
+#include "roles/manager/restarts/restart_coordinator.h"
+#include "roles/manager/run_control/assignment_evidence.h"
 #include "roles/manager/run_control/command_queue.h"
 #include "roles/manager/run_control/run_clock.h"
+#include "roles/manager/scheduling/pool_planner.h"
 #include "roles/manager/scheduling/scheduler.h"
 #include "roles/manager/sources/raw_batch_recorder.h"
 #include "roles/manager/sources/source_monitor.h"
 #include "roles/manager/sources/source_recovery.h"
 #include "roles/manager/storage/disk_recorder.h"
 #include "roles/manager/storage/storage_monitor.h"
+#include "wire/histogram_messages.h"
 #include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
 
@@ -23,7 +27,7 @@ class ActiveManager {
  public:
   /// All arguments must outlive it.
   ActiveManager(const ManagerSettings& settings, Transport& transport, LogReplica& replica,
-                RunClock& clock, Time now);
+                RunClock& clock, ProcessDirectory& processes, Time now);
 
   void handle_connect(NodeId peer, Time now);
   void handle_disconnect(NodeId peer, Time now);
@@ -56,6 +60,7 @@ class ActiveManager {
   void update_progress(Time now);
   bool is_current_run(RunNumber run);
   void run_periodic_checks(Time now);
+  void advance_restart(Time now);
   void write_entry(Time now);
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
@@ -63,17 +68,21 @@ class ActiveManager {
 
   // In cluster_status.cpp.
   void fill_node_reports(ClusterStatus& status, Time now) const;
+  /// A HangPredicate. It is false for managers and etcd members, which send no such reports.
+  bool is_hung(NodeId process, Time now) const;
 
   const ManagerSettings& settings_;
   Transport& transport_;
   LogReplica& replica_;
   const LedgerState& ledger_;
   RunClock& clock_;
+  ProcessDirectory& processes_;
   PeerState<TriggerStatus> trigger_;  // `status` is of the current run, or empty.
   SourceMonitor sources_;
   StorageMonitor storage_;
   DiskRecorder disks_{ledger_};
   Scheduler scheduler_;
+  PoolPlanner pools_;
   QualityMonitor quality_{scheduler_.get_filters()};
   MenuController menus_;
   CommandQueue commands_;
@@ -82,6 +91,11 @@ class ActiveManager {
   uint64_t other_run_messages_ = 0;
   BottleneckMonitor bottleneck_;
   RawBatchRecorder raw_batches_;
+  AssignmentEvidence assignments_;
+  HistogramTotals histogram_totals_;  // Those of the storage node that covers most events.
+  Time histogram_deadline_;  // Until then, a stopped run is not settled while they lack events.
+  RestartCoordinator restarts_;
+  std::vector<NodeId> drained_nodes_;  // For `restarts_`.
 
   Time start_time_;
   bool is_adopting_ = true;  // It assigns nothing yet.
@@ -100,6 +114,7 @@ class ActiveManager {
   Bytes broadcast_state_;  // The encoded part of the last status that filters depend on.
   std::pair<std::vector<SourceId>, std::vector<SourceId>> filter_sources_;  // Serving and probed.
   Time broadcast_time_;
+  Time storage_status_time_;
   LatencyWindow latency_;
   LatencyWindow previous_latency_;
   Time latency_time_;

@@ -18,6 +18,7 @@ Manager::Manager(ManagerSettings settings, uint16_t index, uint64_t incarnation,
       replica_(settings_, index, incarnation, log, *this),
       census_(settings_, index, transport),
       standbys_(settings_.manager_count, census_, transport),
+      processes_(settings_, transport, {Role::kManager, index}, restart_sender_),
       connected_managers_{index} {}
 
 void Manager::handle_connect(NodeId peer, Time now) {
@@ -45,6 +46,11 @@ void Manager::handle_membership(const Membership& members, Time now) {
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {
+  if (frame.type == RestartReport::kType) {
+    return dispatch_message<RestartReport>(frame, [&](RestartReport& report) {
+      handle_restart_report(frame.peer, std::move(report), now);
+    });
+  }
   if (frame.peer.role == Role::kManager) {
     return census_.handle_message(frame, now) ||
            dispatch_message<StandbyConnections>(frame, [&](const StandbyConnections& report) {
@@ -78,8 +84,7 @@ Time Manager::advance(Time now) {
     resign_if_cut_off(now);
   }
   if (!active_) {
-    const bool is_preferred =
-        2 * connected_peers_.size() > census_.count_peers() && !census_.has_other_successor(now);
+    const bool is_preferred = is_well_connected() && !census_.has_other_successor(now);
     return std::min({census_.advance_as_standby(now), send_wait_cause(now),
                      standbys_.advance_as_standby(connected_peers_, now),
                      replica_.advance_as_standby(is_preferred, now)});
@@ -127,7 +132,8 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
                        .counts = ledger.counts};
   status.refused_nodes = transport_.list_refused_peers(now);
   std::ranges::copy(replica_.get_foreign_nodes(), std::back_inserter(status.foreign_nodes));
-  status.unreachable_aggregators = transport_.list_disconnected_aggregators();
+  status.cluster_version = ledger.version;
+  status.builds = processes_.list_builds(now);
   status.entry_defect = replica_.get_entry_defect();
   status.manager_count = settings_.manager_count;
   status.cut_off_standbys = standbys_.list_cut_off_standbys(now);
@@ -159,7 +165,8 @@ void Manager::handle_role_change(Time now) {
   census_.handle_role_change(now);
   if (replica_.is_active()) {
     update_timeline(false, now);
-    active_ = std::make_unique<ActiveManager>(settings_, transport_, replica_, clock_, now);
+    active_ =
+        std::make_unique<ActiveManager>(settings_, transport_, replica_, clock_, processes_, now);
   } else {
     std::exchange(active_, nullptr)->get_commands().abandon_commands();
     wait_report_time_ = now;
@@ -191,7 +198,9 @@ void Manager::apply_witnessed_starts() {
 }
 
 void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
+  transport_.require_version(replica_.get_state().version);
   update_timeline(is_recent || active_, now);
+  replica_.set_oldest_event_age(clock_.get_oldest_event_age(now));
   if (active_) active_->handle_commit(entry, now);
 }
 

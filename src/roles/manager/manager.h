@@ -28,8 +28,15 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   void set_etcd_health(EtcdHealth health) { etcd_health_ = std::move(health); }
   /// See ManagerSettings. Call handle_membership after it.
   void set_selection_hash(uint64_t hash) { settings_.reloaded_selection_hash = hash; }
+  void set_restart_sender(RestartSender sender) { restart_sender_ = std::move(sender); }
+  void handle_restart_report(NodeId process, RestartReport report, Time now) {
+    processes_.handle_report(process, std::move(report), now);
+  }
+  /// True if this manager is active, or could take over at once.
+  bool is_ready() const { return active_ || (replica_.is_current() && is_well_connected()); }
 
  private:
+  bool is_well_connected() const { return 2 * connected_peers_.size() > census_.count_peers(); }
   void handle_role_change(Time now) override;
   void request_witnesses() override;
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
@@ -43,6 +50,8 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   LogReplica replica_;
   ReachabilityPoll census_;
   StandbyMonitor standbys_;
+  RestartSender restart_sender_;
+  ProcessDirectory processes_;
   RunClock clock_;
   RunNumber clock_run_ = 0;
   std::map<NodeId, std::pair<RunNumber, Time>> witnessed_starts_;  // Of later runs than that.

@@ -22,16 +22,21 @@ ManagerSettings::ManagerSettings(const Config& config)
     : ManagerConfig(config.manager),
       source_count(config.cluster.readouts),
       manager_count(config.cluster.managers),
+      etcd_member_count(config.cluster.etcd_members),
       members(get_membership(config)),
       first_event(config.trigger.first_event),
       configuration_text(config.text),
+      playback(config.playback),
       storage_timeout(config.storage.timeout),
+      selection_create_timeout(config.selection.create_timeout),
       max_unsynced_size(config.storage.max_unsynced_size),
       reserved_space(config.storage.reserved_space),
       large_fragment_bytes(sum_large_fragment_bytes(config)),
       nominal_event_bytes(estimate_event_bytes(config)) {
   for (SourceId source = 0; source < source_count; ++source) {
     source_groups.push_back(find_source_group(config.fragments, source));
+    const auto node = config.nodes.find({Role::kReadout, source});
+    first_sources.push_back(node != config.nodes.end() ? node->second.first_source : source);
   }
 }
 
@@ -48,7 +53,7 @@ uint16_t ManagerSettings::get_node_count(Role role) const {
 }
 
 Duration ManagerSettings::get_announcement_time() const {
-  return members.filter_count * kFilterStatusSpacing;
+  return members.filter_count * get_filter_status_spacing(members.filter_count);
 }
 
 Duration ManagerSettings::get_failover_timeout() const {

@@ -2,6 +2,7 @@
 
 #include "config/tables/fragments_config.h"
 #include "config/tables/role_config.h"
+#include "format/playback_file.h"
 #include "ledger/menu_request.h"
 #include "wire/node.h"
 
@@ -31,11 +32,15 @@ struct ManagerSettings : ManagerConfig {
 
   uint16_t source_count;
   std::vector<SourceGroup> source_groups;  ///< By source.
+  std::vector<SourceId> first_sources;     ///< By source: the one that names its process.
   uint16_t manager_count;
+  uint16_t etcd_member_count;
   Membership members;
   EventNumber first_event;
-  std::string configuration_text;  ///< For the record of each run.
+  std::string configuration_text;    ///< For the record of each run.
+  std::optional<Playback> playback;  ///< Likewise.
   Duration storage_timeout;
+  Duration selection_create_timeout;
   uint64_t max_unsynced_size;  ///< This and `reserved_space` are of a storage node.
   uint64_t reserved_space;
   uint64_t large_fragment_bytes;  ///< See sum_large_fragment_bytes.

@@ -3,32 +3,42 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kMaxSizeBytes = 64 << 20;
 constexpr size_t kMaxCountPerEvent = 4;
+
+Duration get_stamp(ByteView fragment) {
+  return Duration(reinterpret_cast<const FragmentHeader*>(fragment.data())->trigger_time_ns);
+}
 
 }  // namespace
 
-bool ConflictingFragments::add_fragment(EventNumber event, Duration stamp, ByteView fragment) {
-  if (size_bytes_ >= kMaxSizeBytes || fragments_.count(event) >= kMaxCountPerEvent ||
-      !find_fragment(event, stamp).empty()) {
+bool ConflictingFragments::add_fragment(EventNumber event, ByteView fragment) {
+  if (!area_->can_add(fragment.size()) || fragments_.count(event) >= kMaxCountPerEvent ||
+      !find_fragment(event, get_stamp(fragment)).empty()) {
     return false;
   }
-  fragments_.emplace(event, std::pair(stamp, Bytes(fragment.begin(), fragment.end())));
-  size_bytes_ += fragment.size();
+  adopt_copy(event, area_->add_copy(event, fragment));
   return true;
 }
 
 ByteView ConflictingFragments::find_fragment(EventNumber event, Duration stamp) const {
   for (auto [entry, end] = fragments_.equal_range(event); entry != end; ++entry) {
-    if (entry->second.first == stamp) return entry->second.second;
+    if (get_stamp(entry->second) == stamp) return entry->second;
   }
   return {};
+}
+
+std::vector<ByteView> ConflictingFragments::list_fragments(EventNumber first,
+                                                           EventNumber end) const {
+  std::vector<ByteView> copies;
+  for (auto entry = fragments_.lower_bound(first); entry != fragments_.lower_bound(end); ++entry)
+    copies.push_back(entry->second);
+  return copies;
 }
 
 void ConflictingFragments::remove_fragments(EventNumber first, EventNumber end) {
   auto entry = fragments_.lower_bound(first);
   while (entry != fragments_.end() && entry->first < end) {
-    size_bytes_ -= entry->second.second.size();
+    area_->remove_copy(entry->second);
     entry = fragments_.erase(entry);
   }
 }

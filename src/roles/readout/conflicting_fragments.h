@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/types.h"
+#include "roles/readout/spill_area.h"
 
 namespace talvik {
 
@@ -10,15 +10,21 @@ namespace talvik {
 /// trigger's stamp, only a filter can choose between them.
 class ConflictingFragments {
  public:
-  /// Returns false if it has a fragment of `event` with `stamp` already, or has too many.
-  bool add_fragment(EventNumber event, Duration stamp, ByteView fragment);
+  /// `area` must outlive it.
+  explicit ConflictingFragments(SpillArea& area) : area_(&area) {}
+
+  /// Returns false if it has a fragment of `event` with that stamp already, or has too many.
+  bool add_fragment(EventNumber event, ByteView fragment);
+  /// Takes over a `copy` that a previous process has left in the area.
+  void adopt_copy(EventNumber event, ByteView copy) { fragments_.emplace(event, copy); }
   /// Returns an empty view if there is none.
   ByteView find_fragment(EventNumber event, Duration stamp) const;
+  std::vector<ByteView> list_fragments(EventNumber first, EventNumber end) const;
   void remove_fragments(EventNumber first, EventNumber end);
 
  private:
-  std::multimap<EventNumber, std::pair<Duration, Bytes>> fragments_;
-  size_t size_bytes_ = 0;
+  SpillArea* area_;
+  std::multimap<EventNumber, ByteView> fragments_;
 };
 
 }  // namespace talvik

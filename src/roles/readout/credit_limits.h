@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/moving_average.h"
 #include "plugin/interface/fragment_source.h"
 #include "roles/readout/buffer_settings.h"
@@ -28,6 +30,14 @@ class CreditLimits {
   /// The lower events may be triggered: their fragments survive even if the readout is paused now.
   EventNumber get_credit_limit() const { return credit_limit_; }
 
+  /// True if the base of the buffer alone lacks the room that has been promised.
+  bool needs_extension() const { return needs_extension_; }
+
+  /// With `count`, the buffer may hold so many fragments, also in its extension. Returns true
+  /// if that is a change.
+  bool set_extended_count(std::optional<uint64_t> count) {
+    return std::exchange(extended_count_, count) != count;
+  }
   void raise_limits(const Occupancy& occupancy);
 
  private:
@@ -38,6 +48,8 @@ class CreditLimits {
   EventNumber capacity_end_;
   EventNumber accepted_end_;
   EventNumber credit_limit_;
+  std::optional<uint64_t> extended_count_;
+  bool needs_extension_ = false;
 };
 
 }  // namespace talvik

@@ -1,6 +1,40 @@
 #include "roles/readout/evidence_server.h"
 
 namespace talvik {
+namespace {
+
+int64_t find_stamp_ns(const FragmentBuffer& buffer, EventNumber event) {
+  const auto [state, bytes] = buffer.find_fragment(event);
+  if (state != FragmentLookup::kHeld) return kNoStamp;
+  return reinterpret_cast<const FragmentHeader*>(bytes.data())->trigger_time_ns;
+}
+
+// Returns no stamp unless `buffer` holds one of the kMaxBlockEvents events from `first_event` on.
+FragmentStamp find_first_fragment(const FragmentBuffer& buffer, EventNumber first_event) {
+  for (EventNumber event = first_event; event - first_event < kMaxBlockEvents; ++event) {
+    if (const int64_t stamp_ns = find_stamp_ns(buffer, event); stamp_ns != kNoStamp)
+      return {event, stamp_ns};
+  }
+  return {};
+}
+
+// Fragments that arrive late must not hide the last one that `buffer` holds below `end_event`. A
+// later stamp on any of them shows that the number of that one is wrong.
+std::array<FragmentStamp, 4> list_latest_fragments(const FragmentBuffer& buffer,
+                                                   EventNumber end_event) {
+  std::array<FragmentStamp, 4> latest = buffer.get_position().get_latest_fragments();
+  FragmentStamp held{end_event};
+  while (held.stamp_ns == kNoStamp && held.event > count_events(kMaxBlockEvents, end_event))
+    held.stamp_ns = find_stamp_ns(buffer, --held.event);
+  const auto [oldest, newest] = std::ranges::minmax_element(latest, {}, &FragmentStamp::stamp_ns);
+  const bool has_arrival = newest->stamp_ns != kNoStamp;
+  if (held.stamp_ns > newest->stamp_ns) *oldest = held;
+  // After a restart, only the recovered fragments can show triggers beyond the requested ones.
+  if (!has_arrival) *newest = find_first_fragment(buffer, end_event);
+  return latest;
+}
+
+}  // namespace
 
 void EvidenceServer::start_run(RunNumber run) {
   run_ = run;
@@ -52,13 +86,9 @@ void EvidenceServer::send_evidence(const EvidenceRequest& request, const Fragmen
   if (buffer != nullptr) {
     evidence.receives_every_trigger = !is_partial && !buffer->expects_gaps(now);
     evidence.is_full = buffer->is_full();
-    evidence.latest_fragments = buffer->get_position().get_latest_fragments();
-    for (EventNumber event = request.events.first; event < request.events.get_end(); ++event) {
-      const auto [state, bytes] = buffer->find_fragment(event);
-      const auto* header = reinterpret_cast<const FragmentHeader*>(bytes.data());
-      evidence.stamps_ns.push_back(state == FragmentLookup::kHeld ? header->trigger_time_ns
-                                                                  : kNoStamp);
-    }
+    evidence.latest_fragments = list_latest_fragments(*buffer, request.events.first);
+    for (EventNumber event = request.events.first; event < request.events.get_end(); ++event)
+      evidence.stamps_ns.push_back(find_stamp_ns(*buffer, event));
   }
   transport_.send(kTriggerId, evidence);
 }

@@ -50,14 +50,14 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
       announced_(first_event) {
   if (contents) {
     index_ = std::move(contents->index);
-    mean_size_ = contents->mean_size;
+    recovered_ = std::move(contents->recovered);
+    mean_size_ = contents->mean_size.value_or(mean_size_);
     conflicts_ = std::move(contents->conflicts);
     delivered_end_ = std::min(delivered_end_, contents->delivered_end);
+    check_early_fragments();
   }
   resolve_below(first_event);
 }
-
-FragmentBuffer::~FragmentBuffer() { close(); }
 
 void FragmentBuffer::close() {
   is_closed_ = true;
@@ -65,9 +65,9 @@ void FragmentBuffer::close() {
 }
 
 void FragmentBuffer::save_raw_fragments(EventInterval events) {
-  for (EventNumber event = events.first; event < std::min(events.end, index_.get_end_event());
-       ++event) {
-    if (const ByteView fragment = index_.find_fragment(event); !fragment.empty())
+  for (EventNumber event = index_.skip_gap(events.first);
+       event < std::min(events.end, index_.get_end_event()); event = index_.skip_gap(event + 1)) {
+    if (const ByteView fragment = find_intact_fragment(event); !fragment.empty())
       raw_.add_fragment(fragment);
   }
 }
@@ -75,10 +75,15 @@ void FragmentBuffer::save_raw_fragments(EventInterval events) {
 void FragmentBuffer::move_raw_tail(EventNumber end_event) {
   // The limit ends the tail of a front end that never stops sending.
   if (!tail_) tail_ = {end_event, std::max(index_.get_end_event(), get_credit_limit())};
-  for (; tail_->first < std::min(tail_->end, index_.get_end_event()) && !raw_.has_closed_batch();
-       ++tail_->first) {
-    save_raw_fragments({tail_->first, tail_->first + 1});
-    remove_fragments({tail_->first, tail_->first + 1});
+  const EventNumber end = std::min(tail_->end, index_.get_end_event());
+  while (tail_->first < end && !raw_.has_closed_batch()) {
+    const EventInterval events{tail_->first, std::min(index_.skip_gap(tail_->first), end - 1) + 1};
+    save_raw_fragments(events);
+    // They were queued on arrival, but perhaps by a process that did not live to send them.
+    for (const ByteView copy : conflicts_.list_fragments(events.first, events.end))
+      raw_.add_fragment(copy);
+    remove_fragments(events);
+    tail_->first = events.end;
   }
   resolve_below(resolved_below_);
 }
@@ -92,13 +97,14 @@ size_t FragmentBuffer::discard_from(EventNumber event) {
 }
 
 FragmentBuffer::Contents FragmentBuffer::take_contents() {
-  return {std::exchange(index_, FragmentIndex(0)), mean_size_, std::exchange(conflicts_, {}),
-          delivered_end_};
+  return {std::exchange(index_, FragmentIndex(0)),
+          std::exchange(conflicts_, ConflictingFragments(pool_.get_conflict_area())),
+          std::move(recovered_), mean_size_, delivered_end_};
 }
 
 FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
                                              std::optional<Duration> stamp) const {
-  const ByteView fragment = index_.find_fragment(event);
+  const ByteView fragment = find_intact_fragment(event);
   if (fragment.empty()) {
     if (released_.contains(event)) return {FragmentLookup::kReleased};
     const bool is_lost =
@@ -263,8 +269,19 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
 
 void FragmentBuffer::release_events(std::span<const EventInterval> events, Time now) {
   timeouts_.advance_clock(!is_full_, now);
-  for (const EventInterval interval : events) remove_fragments(interval);
+  for (const EventInterval interval : events) remove_fragments(interval, true);
   resolve_below(resolved_below_);
+}
+
+// A previous process may have read fragments beyond the trigger's position. The source may yet
+// deliver their events, so a damaged one must make room.
+void FragmentBuffer::check_early_fragments() {
+  for (EventNumber event = index_.skip_gap(resolved_below_); event < index_.get_end_event();
+       event = index_.skip_gap(event + 1)) {
+    early_count_ += index_.find_fragment(event).empty() ? 0 : 1;
+    if (find_intact_fragment(event).empty()) remove_fragments({event, event + 1});
+  }
+  recovered_.mark_checked_from(resolved_below_);
 }
 
 // An earlier process may have granted credit for as many fragments as the memory can hold at all.
@@ -345,15 +362,18 @@ bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   if (fragment.size() > pool_.get_slot_size() &&
       pool_.get_large_fragment_count() >= settings_.large_fragments.max_count) {
     // It would take the room that credit has promised to other events.
-    if (pool_.can_spill()) {
+    if (pool_.get_spill_area().can_add(fragment.size())) {
       is_in_pool = false;
     } else if (!properties_.needs_triggers && !properties_.has_flow_control) {
       return discard_fragment(fragment);
     }
   }
+  const MutableByteView kept =
+      is_in_pool ? fragment : pool_.get_spill_area().add_copy(event, fragment);
+  if (kept.empty()) return discard_fragment(fragment);
   if (is_awaited_) timeouts_.mark_progress(event, event >= index_.get_end_event());
   if (is_in_pool) pool_.keep_fragment(event, fragment);
-  index_.set_fragment(event, is_in_pool ? fragment : pool_.add_spilled_copy(fragment));
+  index_.set_fragment(event, kept);
   ++early_count_;
   return true;
 }
@@ -382,7 +402,7 @@ bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
   const EventNumber event = get_header(fragment).event;
   // At most one of the two enters the event, and only a filter learns which.
   discard_fragment(fragment);
-  if (!conflicts_.add_fragment(event, get_stamp(fragment), fragment)) return false;
+  if (!conflicts_.add_fragment(event, fragment)) return false;
   discard_fragment(index_.find_fragment(event));
   record_delivery(event, false);
   return true;
@@ -408,9 +428,14 @@ void FragmentBuffer::record_delivery(EventNumber event, bool is_verified) {
   }
 }
 
-void FragmentBuffer::remove_fragments(EventInterval events) {
+inline ByteView FragmentBuffer::find_intact_fragment(EventNumber event) const {
+  const ByteView fragment = index_.find_fragment(event);
+  return fragment.empty() || recovered_.is_damaged(event, fragment) ? ByteView() : fragment;
+}
+
+void FragmentBuffer::remove_fragments(EventInterval events, bool are_released) {
   index_.remove_fragments(events.first, events.end, [&](EventNumber event, ByteView fragment) {
-    pool_.remove_fragment(fragment);
+    are_released ? pool_.release_fragment(fragment) : pool_.discard_fragment(fragment);
     early_count_ -= event >= resolved_below_ ? 1 : 0;
     highest_released_fragment_ = std::max(highest_released_fragment_, event);
   });

@@ -10,6 +10,7 @@
 #include "roles/readout/fragment_store.h"
 #include "roles/readout/fragment_timeouts.h"
 #include "roles/readout/raw_fragment_queue.h"
+#include "roles/readout/recovered_fragments.h"
 #include "roles/readout/released_events.h"
 #include "roles/readout/source_position.h"
 #include "wire/readout_messages.h"
@@ -28,23 +29,24 @@ class FragmentBuffer {
     bool has_more_input = false;  ///< The call ended only to bound its duration.
   };
 
-  /// What outlasts a resync: the fragments of the undecided events before it.
+  /// What outlasts a resync or a restart: the fragments of the undecided events before it.
   struct Contents {
     FragmentIndex index;
-    MovingAverage mean_size;
     ConflictingFragments conflicts;
-    EventNumber delivered_end = 0;  ///< A slow source that was masked has yet to reach the resync.
+    RecoveredFragments recovered;
+    std::optional<MovingAverage> mean_size;
+    /// A slow source that was masked has yet to reach the resync.
+    EventNumber delivered_end = UINT64_MAX;
   };
 
   /// Starts at `first_event`; lower events are lost unless `contents` has them. With a `run` of 0
-  /// it discards every fragment. `raw` gets those that are late or contradict their
-  /// triggers. The references must outlive the buffer.
+  /// it discards every new fragment. `raw` gets those that are late or contradict their
+  /// triggers. The references must outlive the buffer. Its fragments stay in `pool` until `close`.
   FragmentBuffer(const BufferSettings& settings, FragmentSource& source, ChunkPool& pool,
                  const ReleasedEvents& released, RawFragmentQueue& raw, RunNumber run,
                  EventNumber first_event, std::optional<Contents> contents = {});
   FragmentBuffer(const FragmentBuffer&) = delete;
   FragmentBuffer& operator=(const FragmentBuffer&) = delete;
-  ~FragmentBuffer();
 
   RunNumber get_run() const { return run_; }
   /// True if the source needs the triggers, or the buffer needs their types.
@@ -56,6 +58,8 @@ class FragmentBuffer {
   EventNumber get_gap_end() const { return gaps_.get_gap_end(); }
   EventNumber get_capacity_end() const { return limits_.get_capacity_end(); }
   EventNumber get_credit_limit() const { return limits_.get_credit_limit(); }
+  uint64_t get_held_count() const { return index_.get_count(); }
+  bool has_credit_in_extension() const { return limits_.needs_extension(); }
   /// True if an event that is known to have been triggered is pending.
   bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
   const SourcePosition& get_position() const { return position_; }
@@ -105,6 +109,12 @@ class FragmentBuffer {
   void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
   /// While the source is masked, a fragment that arrives too late is not saved raw.
   void set_masked(bool is_masked) { is_masked_ = is_masked; }
+  /// See CreditLimits::set_extended_count.
+  void set_extended_count(std::optional<uint64_t> count) {
+    if (limits_.set_extended_count(count)) update_limits();
+  }
+  /// Call it after the usable size of the pool has changed.
+  void update_limits();
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
   /// Frees `events`, which ReleasedEvents::add_state has returned.
@@ -122,6 +132,7 @@ class FragmentBuffer {
   Contents take_contents();
 
  private:
+  void check_early_fragments();
   EventNumber get_plausible_end() const;
   size_t store_batch(std::span<FragmentHeader* const> fragments, std::optional<Duration> run_time,
                      Time now);
@@ -132,7 +143,8 @@ class FragmentBuffer {
   bool store_conflicting_fragment(ByteView fragment);
   void record_newest_fragment(EventNumber event);
   void record_delivery(EventNumber event, bool is_verified);
-  void remove_fragments(EventInterval events);
+  ByteView find_intact_fragment(EventNumber event) const;
+  void remove_fragments(EventInterval events, bool are_released = false);
   uint64_t count_expected_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
@@ -142,7 +154,6 @@ class FragmentBuffer {
   void free_memory_for_request(Time now);
   void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
-  void update_limits();
 
   BufferSettings settings_;
   FragmentSource& source_;
@@ -152,7 +163,8 @@ class FragmentBuffer {
   RawFragmentQueue& raw_;
   RunNumber run_;
   FragmentIndex index_;
-  ConflictingFragments conflicts_;
+  RecoveredFragments recovered_;
+  ConflictingFragments conflicts_{pool_.get_conflict_area()};
   FragmentTimeouts timeouts_;
   CreditLimits limits_;
   ExpectedGaps gaps_;

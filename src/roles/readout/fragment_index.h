@@ -11,16 +11,26 @@ namespace talvik {
 /// between the oldest and the newest.
 class FragmentIndex {
  public:
-  explicit FragmentIndex(EventNumber first_event) : window_start_(first_event) {}
+  explicit FragmentIndex(EventNumber first_event)
+      : window_start_(first_event), window_end_(first_event) {}
+
+  /// With `count` fragments, those that lie further back than this leave the window.
+  static uint64_t get_max_distance(size_t count) { return 4 * count + 1024; }
 
   size_t get_count() const { return count_; }
   /// No fragment has this or a higher event number.
-  EventNumber get_end_event() const { return window_start_ + window_.size(); }
+  EventNumber get_end_event() const { return window_end_; }
   /// Returns an empty view if `event` has no fragment.
   MutableByteView find_fragment(EventNumber event) const {
-    if (event - window_start_ < window_.size()) return window_[event - window_start_];
+    if (window_start_ <= event && event < window_end_) return window_[event - window_start_];
     const auto entry = old_fragments_.find(event);
     return entry != old_fragments_.end() ? entry->second : MutableByteView{};
+  }
+
+  /// No event from `event` to before the result has a fragment.
+  EventNumber skip_gap(EventNumber event) const {
+    const auto entry = old_fragments_.lower_bound(event);
+    return entry != old_fragments_.end() ? entry->first : std::max(event, window_start_);
   }
 
   /// Adds or replaces the fragment of `event`.
@@ -47,6 +57,7 @@ class FragmentIndex {
 
  private:
   EventNumber window_start_;
+  EventNumber window_end_;                                // The size of a deque is slow to compute.
   std::deque<MutableByteView> window_;                    // From `window_start_` on.
   std::map<EventNumber, MutableByteView> old_fragments_;  // Below `window_start_`.
   size_t count_ = 0;

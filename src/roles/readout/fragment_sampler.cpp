@@ -99,7 +99,15 @@ bool FragmentSampler::precedes_last_trigger(const Fragment& fragment) const {
 }
 
 void FragmentSampler::compare_fragment(const Fragment& fragment) {
+  // Few triggers are known, so most fragments lie between the same two as their predecessor.
+  const auto& [lower, upper] = neighbors_;
+  if (lower.event < fragment.event && fragment.event < upper.event &&
+      lower.stamp < fragment.stamp && fragment.stamp < upper.stamp && !fragment.is_stray) {
+    return;
+  }
   const auto trigger = std::ranges::lower_bound(triggers_, fragment.event, {}, &Trigger::event);
+  if (trigger != triggers_.begin() && trigger != triggers_.end())
+    neighbors_ = {*std::prev(trigger), *trigger};
   const bool has_number = trigger != triggers_.end() && trigger->event == fragment.event;
   if (has_number && trigger->stamp == fragment.stamp) return add_match(fragment);
   if (fragment.event < outdated_end_) return;

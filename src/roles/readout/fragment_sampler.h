@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 
@@ -68,6 +69,7 @@ class FragmentSampler {
 
   Duration source_timeout_;
   std::deque<Trigger> triggers_;          // Ascending in both fields.
+  std::array<Trigger, 2> neighbors_{};    // In `triggers_`, around a recent fragment.
   std::deque<Fragment> early_fragments_;  // They follow the last known trigger.
   std::optional<Duration> sample_stamp_;  // Of the last sample.
   EventNumber pending_event_ = 0;

@@ -19,9 +19,9 @@ void RawFragmentSender::handle_commit(const RawCommit& commit) {
   queue_.remove_oldest_batch();
 }
 
-Time RawFragmentSender::send_due_batch(const ManagerStatus& status, Time now) {
+Time RawFragmentSender::send_due_batch(const ManagerStatus& status, bool is_final, Time now) {
   if (queue_.is_empty() || filters_.empty() || status.writable_storage.size() < 2) return kNever;
-  const bool is_urgent = !sent_contents_ && (status.is_count_final || queue_.has_closed_batch());
+  const bool is_urgent = !sent_contents_ && (is_final || queue_.has_closed_batch());
   if (!is_urgent && send_time_ && now < *send_time_ + kWriteInterval)
     return *send_time_ + kWriteInterval;
   const RawFragmentQueue::Batch& batch = queue_.close_oldest_batch();

@@ -16,12 +16,13 @@ class RawFragmentSender {
       : source_(source), transport_(transport), next_filter_(source) {}
 
   RawFragmentQueue& get_queue() { return queue_; }
+  const RawFragmentQueue& get_queue() const { return queue_; }
   void discard_batches();
   void handle_connect(uint16_t filter) { filters_.insert(filter); }
   void handle_disconnect(uint16_t filter) { filters_.erase(filter); }
   void handle_commit(const RawCommit& commit);
-  /// Returns the time of the next call.
-  Time send_due_batch(const ManagerStatus& status, Time now);
+  /// Returns the time of the next call. With `is_final`, no batch waits for further fragments.
+  Time send_due_batch(const ManagerStatus& status, bool is_final, Time now);
 
  private:
   SourceId source_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "roles/common/outage.h"
+
 namespace talvik {
 namespace {
 
@@ -11,46 +13,66 @@ constexpr EventNumber kMaxTriggersPerCall = 256;
 constexpr EventNumber kAnnouncementWindow = 1 << 20;
 // For a source without a descriptor.
 constexpr Duration kPollInterval = 2ms;
-// A source with a descriptor is polled while a read returns several fragments, provided that it can
-// hold those of one interval.
-constexpr Duration kBusyPollInterval = 1ms;
-constexpr size_t kMinBusyPollFragments = 4;
+// A fragment is needed only when a filter requests it. So a source with a descriptor is polled
+// while it delivers, provided that it can hold the fragments of one interval
+// (journal/large-events.md).
+constexpr Duration kMinBusyPollInterval = 1ms;
+constexpr int64_t kFragmentsPerPoll = 16;
 constexpr uint64_t kMinBusyPollCapacity = 512;
 constexpr Duration kTimeoutCheckInterval = 10ms;
 
 // During a run. Each ManagerStatus wakes the readout sooner, and its status goes out then.
 constexpr Duration kMaxHeartbeatInterval = 250ms;
+// A trigger that reaches the source later than this has waited for a commit or for credit.
+constexpr Duration kMaxTriggerDelay = 200ms;
+// Below the time after which a launcher sends SIGKILL.
+constexpr Duration kExitTimeout = 1s;
 
 }  // namespace
 
 Readout::Readout(const ReadoutSettings& settings, Transport& transport,
-                 FragmentSource& fragment_source, MutableByteView memory)
+                 FragmentSource& fragment_source, MutableByteView memory, PageAllocator& allocator,
+                 Readout* previous)
     : settings_(settings.buffer),
-      capacity_bytes_(memory.size() - settings.reserve_size),
+      capacity_bytes_(settings.layout.get_base_size() - settings.reserve_size),
       transport_(transport),
+      filter_transport_(previous != nullptr ? previous->filter_transport_ : transport),
       source_(fragment_source),
       properties_(fragment_source.get_properties()),
       // The next run must be able to start before this readout counts as down.
       controller_(fragment_source, settings_.source_timeout / 2),
       manager_(transport),
-      server_(settings_.source, transport, *this),
-      pool_(memory, get_fragment_size(settings_.max_payload_size), settings_.get_slot_size()),
+      server_(settings_.source, filter_transport_, *this,
+              previous != nullptr ? &previous->server_ : nullptr),
+      pool_(memory, settings.layout, settings_.get_slot_size()),
+      recovery_(memory, settings.layout, settings_.source),
+      // A source that has pinned the base cannot write to further memory.
+      extension_(settings, memory, pool_, properties_.registers_memory ? nullptr : &allocator),
       status_{.plugin_name = properties_.name, .plugin_version = properties_.version} {
-  source_.register_memory(memory);
-  create_buffer(0, 0);
+  if (previous != nullptr) previous->next_ = this;
+  source_.register_memory(memory.first(settings.layout.get_base_size()));
+  std::optional<FragmentBuffer::Contents> contents = recovery_.recover_fragments(pool_);
+  const EventNumber end_event = contents ? contents->index.get_end_event() : 0;
+  create_buffer(0, end_event, std::move(contents));
 }
 
 void Readout::handle_connect(NodeId peer, Time now) {
   manager_.handle_connect(peer);
   if (peer.role == Role::kFilter) raw_.handle_connect(peer.index);
+  if (peer.role == Role::kFilter && next_ != nullptr) next_->handle_connect(peer, now);
   if (peer.role == Role::kManager && start_time_ && !run_clock_.get_run_time(now))
     transport_.send(peer, StartWitness{run_, now - *start_time_});
 }
 
-void Readout::handle_disconnect(NodeId peer, Time /*now*/) {
+void Readout::handle_disconnect(NodeId peer, Time now) {
   manager_.handle_disconnect(peer);
-  if (peer == kTriggerId) has_query_ = false;
+  if (peer == kTriggerId) {
+    has_query_ = false;
+    final_count_.reset();
+    evidence_request_.reset();
+  }
   if (peer.role == Role::kFilter) raw_.handle_disconnect(peer.index);
+  if (peer.role == Role::kFilter && next_ != nullptr) next_->handle_disconnect(peer, now);
   server_.handle_disconnect(peer);
 }
 
@@ -59,6 +81,15 @@ bool Readout::handle_message(const Frame& frame, Time now) {
     case Role::kFilter:
       return server_.handle_message(frame, now);
     case Role::kTrigger:
+      if (frame.type == HoldConfirmation::kType) {
+        return dispatch_message<HoldConfirmation>(frame, [&](const auto& confirmation) {
+          if (confirmation.run != buffer_->get_run() || exit_deadline_ == kNever) return;
+          final_count_ = confirmation.final_count;
+          // A full buffer must make room for the fragments that its source still holds back.
+          buffer_->mark_requested(confirmation.final_count, now);
+          read_time_ = Time{};
+        });
+      }
       if (frame.type != TriggerBatch::kType) return handle_evidence_message(frame, now);
       return dispatch_message<TriggerBatch>(frame, [&](const auto& batch) {
         const std::optional<std::vector<Duration>> times = unpack_times(batch.times);
@@ -82,9 +113,16 @@ Time Readout::advance(Time now) {
   firing_limit_ = triggers_.get_first_event() + kMaxTriggersPerCall;
   fire_triggers(now);
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
+  answer_evidence_request(now);
   server_.answer_deferred_messages(now);
   server_.answer_waiting_requests();
+  if (server_.has_waiting_requests() && poll_interval_ > kMinBusyPollInterval) is_polling_ = false;
   update_source_state();
+  is_catching_up_ |= properties_.needs_triggers && is_outage(manager_, now);
+  const bool was_full = buffer_->is_full();
+  const Time extension_time =
+      extension_.advance(*buffer_, is_outage(manager_, now) || is_catching_up_, now);
+  if (was_full && !buffer_->is_full()) read_time_ = Time{};
   // A resync, and the priority of fresh events after a stall, wait for this report.
   if (const ManagerStatus& status = manager_.get_status();
       status.is_held_for_resync || has_reported_lag_) {
@@ -94,8 +132,10 @@ Time Readout::advance(Time now) {
   const bool has_work = triggers_.get_first_event() >= firing_limit_ ||
                         (deferred_query_ && !has_unresolved_triggers());
   const Time raw_time = save_raw_fragments(now);
-  return std::min({transition_time, raw_time, has_work ? now : kNever, send_credit_if_due(now),
-                   send_status_if_due(now), controller_.is_started() ? read_time_ : kNever});
+  return std::min({transition_time, raw_time, extension_time, has_work ? now : kNever,
+                   send_credit_if_due(now), send_status_if_due(now),
+                   controller_.is_started() ? read_time_ : kNever,
+                   now < exit_deadline_ ? exit_deadline_ : kNever});
 }
 
 bool Readout::is_waiting_for_source() const {
@@ -109,6 +149,21 @@ bool Readout::is_needed_by_run() const {
          !std::ranges::binary_search(status.unneeded_sources, settings_.source);
 }
 
+void Readout::request_exit(Time now) {
+  exit_deadline_ = std::min(exit_deadline_, now + kExitTimeout);
+  is_credit_due_ = true;
+}
+
+bool Readout::can_exit(Time now) const {
+  const bool awaits_hold = has_query_ && awaits_fragments();
+  return exit_deadline_ != kNever &&
+         (now >= exit_deadline_ || (!awaits_hold && !has_unsaved_raw_fragments()));
+}
+
+bool Readout::awaits_fragments() const {
+  return is_taking_data() && (!final_count_ || buffer_->get_resolved_below() < *final_count_);
+}
+
 FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event,
                                       std::optional<Duration> stamp) const {
   FragmentLookup lookup;
@@ -116,6 +171,10 @@ FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event,
     lookup = buffer_->find_fragment(event, stamp);
   } else if (run < run_ || (run == run_ && released_.contains(event))) {
     return {FragmentLookup::kReleased};
+  } else if (run == run_ && is_buffer_current()) {
+    // Only the trigger's position shows which events are lost.
+    const FragmentLookup recovered = buffer_->find_fragment(event, stamp);
+    if (recovered.state == FragmentLookup::kHeld) return recovered;
   }
   if (lookup.state == FragmentLookup::kPending && is_source_down()) return {FragmentLookup::kLost};
   return lookup;
@@ -158,17 +217,19 @@ bool Readout::enter_run(RunNumber run) {
     raw_.discard_batches();
     fired_end_ = gap_end_ = 0;
     has_query_ = false;
+    final_count_.reset();
     source_state_ = SourceState::kUnverified;
     deferred_query_.reset();
-    create_buffer(0, 0);
+    is_status_due_ = true;
+    if (run > recovery_.get_header().run) create_buffer(0, 0);
   }
   if (run < run_) ++counters_.other_run_messages;
   return run == run_;
 }
 
-void Readout::create_buffer(RunNumber run, EventNumber first_event) {
-  std::optional<FragmentBuffer::Contents> contents;
-  if (run != 0 && run == buffer_->get_run()) contents = buffer_->take_contents();
+void Readout::create_buffer(RunNumber run, EventNumber first_event,
+                            std::optional<FragmentBuffer::Contents> contents) {
+  if (buffer_) buffer_->close();
   buffer_.emplace(settings_, source_, pool_, released_, raw_.get_queue(), run, first_event,
                   std::move(contents));
   triggers_ = TriggerQueue(first_event);
@@ -193,7 +254,11 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
     fired_end_ = std::max(fired_end_, status.fired_end);
   evidence_.release_events(status);
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
-  if (!has_position()) return;
+  if (!has_position()) {
+    if (is_buffer_current()) buffer_->release_events(new_events, now);
+    if (status.state == RunState::kStopped && run_ == recovery_.get_header().run) buffer_->close();
+    return;
+  }
   if (buffer_->is_full() || properties_.descriptor < 0) read_time_ = Time{};
   const bool is_masked = std::ranges::binary_search(status.masked_sources, settings_.source);
   buffer_->set_masked(is_masked);
@@ -212,6 +277,8 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   }
   if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
+  if (!new_events.empty() && !is_outage(manager_, now) && !is_catching_up_)
+    extension_.handle_release(*buffer_);
   if (buffer_->needs_announcements()) triggers_.skip_to(released_.find_unreleased(0));
   const bool is_paused =
       status.state == RunState::kPaused ||
@@ -229,17 +296,30 @@ void Readout::update_source_state() {
   if (buffer_->is_source_silent()) source_state_ = SourceState::kSilent;
 }
 
+// Until a manager or the trigger has identified the run, the recovered fragments may be of another
+// ledger. An answer without them would let the trigger use their numbers again.
+void Readout::answer_evidence_request(Time now) {
+  if (!evidence_request_) return;
+  const bool holds_fragments = pool_.get_held_bytes() > 0;
+  const RunNumber run = evidence_request_->run;
+  if (holds_fragments && run_ < run && recovery_.get_header().run == run) return;
+  const bool is_reading = has_position() && controller_.is_started();
+  const bool has_fragments = run == run_ && !properties_.needs_triggers &&
+                             (is_reading || (holds_fragments && is_buffer_current()));
+  if (has_fragments && is_reading) read_source(now);
+  evidence_.send_evidence(*evidence_request_, has_fragments ? &*buffer_ : nullptr,
+                          settings_.answered_types.is_partial() || !is_reading, now);
+  evidence_request_.reset();
+}
+
 bool Readout::handle_evidence_message(const Frame& frame, Time now) {
-  const auto send_evidence = [&](const EvidenceRequest& request) {
+  const auto accept_request = [&](const EvidenceRequest& request) {
     if (!request.events.is_valid()) return false;
-    const bool has_fragments = request.run == buffer_->get_run() && controller_.is_started() &&
-                               !properties_.needs_triggers;
-    if (has_fragments) read_source(now);
-    evidence_.send_evidence(request, has_fragments ? &*buffer_ : nullptr,
-                            settings_.answered_types.is_partial(), now);
+    evidence_request_ = request;
+    answer_evidence_request(now);
     return true;
   };
-  return dispatch_message<EvidenceRequest>(frame, send_evidence) ||
+  return dispatch_message<EvidenceRequest>(frame, accept_request) ||
          dispatch_message<AnnouncementRequest>(
              frame, [&](const auto& request) { evidence_.send_announcements(request); });
 }
@@ -267,16 +347,22 @@ void Readout::apply_query(const TriggerBatch& query, Time now) {
   bool may_be_late =
       !is_new && (buffer_->expects_gaps(now) || buffer_->get_resolved_below() > first_event);
   const uint64_t discarded_count = counters_.discarded_fragments;
+  if (is_new && !recovery_.has_run(query)) buffer_->close();
   // The fragments before a resync stay until their events are decided. Later ones are stale.
-  buffer_->discard_from(query.counter_origin);
+  const bool is_resync = !is_new || query.resync_count != recovery_.get_header().resync_count;
+  if (is_resync) buffer_->discard_from(query.counter_origin);
   read_source(now);
-  counters_.discarded_fragments += buffer_->discard_from(query.counter_origin);
+  if (is_resync) counters_.discarded_fragments += buffer_->discard_from(query.counter_origin);
   if (is_new || first_event > std::min(query.counter_origin, buffer_->get_resolved_below())) {
     gap_end_ = first_event;
   }
-  may_be_late |=
-      is_new ? query.run_time.has_value() : counters_.discarded_fragments > discarded_count;
-  create_buffer(run_, first_event);
+  // After a power loss of the hardware, only a recovered fragment may show that the run has begun.
+  may_be_late |= is_new ? query.run_time.has_value() || pool_.get_held_bytes() > 0
+                        : counters_.discarded_fragments > discarded_count;
+  std::optional<FragmentBuffer::Contents> contents;
+  if (!is_new || pool_.get_held_bytes() > 0) contents = buffer_->take_contents();
+  recovery_.write_header(query);
+  create_buffer(run_, first_event, std::move(contents));
   // A restarted trigger may not yet know how many events have fired.
   const EventNumber next_event = std::max(first_event, fired_end_);
   if (next_event > query.counter_origin || may_be_late) buffer_->expect_gaps(now);
@@ -319,6 +405,8 @@ void Readout::fire_triggers(Time now) {
               now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
     });
     if (fired.empty()) return;
+    is_catching_up_ &=
+        now - kMaxTriggerDelay > run_clock_.get_passing_time(Duration(fired.back().time_ns));
     counters_.discarded_fragments += buffer_->add_triggers(fired, now);
     read_source(now);
   }
@@ -333,14 +421,17 @@ void Readout::read_source(Time now) {
   gap_end_ = std::max(gap_end_, buffer_->get_gap_end());
   last_read_time_ = now;
   const bool has_descriptor = properties_.descriptor >= 0;
-  is_polling_ = has_descriptor && result.fragment_count >= kMinBusyPollFragments &&
+  const auto fragment_count = static_cast<int64_t>(result.fragment_count);
+  is_polling_ = has_descriptor && fragment_count > 0 &&
                 properties_.max_unread_fragments >= kMinBusyPollCapacity;
   read_time_ = kNever;
   if (buffer_->is_full()) return;
   if (result.has_more_input) {
     read_time_ = now;
   } else if (is_polling_) {
-    read_time_ = now + kBusyPollInterval;
+    poll_interval_ = std::clamp(poll_interval_ * kFragmentsPerPoll / fragment_count,
+                                kMinBusyPollInterval, kTimeoutCheckInterval);
+    read_time_ = now + poll_interval_;
   } else if (buffer_->has_pending_events()) {
     read_time_ = now + (has_descriptor ? kTimeoutCheckInterval : kPollInterval);
   } else if (!has_descriptor && !properties_.needs_triggers && is_taking_data()) {
@@ -363,13 +454,14 @@ Time Readout::save_raw_fragments(Time now) {
   if (status.run != run_ || status.state == RunState::kStopped) return kNever;
   if (status.is_count_final && status_.saved_run != run_) {
     read_source(now);
-    buffer_->move_raw_tail(status.decided_below);
+    if (is_buffer_current()) buffer_->move_raw_tail(status.decided_below);
     if (raw_.get_queue().is_empty()) {
       status_.saved_run = run_;
       is_status_due_ = true;
     }
   }
-  return manager_.is_connected() ? raw_.send_due_batch(status, now) : kNever;
+  const bool is_final = status.is_count_final || exit_deadline_ != kNever;
+  return manager_.is_connected() ? raw_.send_due_batch(status, is_final, now) : kNever;
 }
 
 ReportPacer Readout::create_pacer() const {
@@ -398,7 +490,8 @@ Time Readout::send_credit_if_due(Time now) {
                          .limit = limit,
                          .run_time = run_clock_.get_run_time(now),
                          .needs_triggers = needs_triggers,
-                         .resync_count = controller_.get_target().resync_count};
+                         .resync_count = controller_.get_target().resync_count,
+                         .is_leaving = exit_deadline_ != kNever};
     if (needs_triggers && !buffer_->needs_announcements())
       credit.next_event = std::max(next_event, buffer_->get_sampler().get_trigger_end());
     if (needs_triggers && !properties_.needs_triggers)
@@ -441,7 +534,8 @@ Time Readout::send_status_if_due(Time now) {
   status_.run_time = run_clock_.get_run_time(now);
   status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();
   status_.held_bytes = pool_.get_held_bytes();
-  status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
+  status_.outage_bytes = extension_.get_allowance_bytes();
+  status_.capacity_bytes = std::max(capacity_bytes_ + status_.outage_bytes, status_.held_bytes);
   status_.counters = counters_;
   status_.is_source_silent = is_source_silent;
   status_.has_valid_fragment = source_state_ == SourceState::kValid;

@@ -2,8 +2,9 @@
 
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
+#include "roles/readout/buffer_extension.h"
+#include "roles/readout/buffer_recovery.h"
 #include "roles/readout/evidence_server.h"
-#include "roles/readout/fragment_buffer.h"
 #include "roles/readout/raw_fragment_sender.h"
 #include "roles/readout/readout_settings.h"
 #include "roles/readout/report_pacer.h"
@@ -18,10 +19,13 @@ namespace talvik {
 /// Holds one source's fragments from their arrival until their outcome is committed.
 class Readout final : public Node, private FragmentStore {
  public:
-  /// `memory` is the fragment buffer, 8-byte aligned. It, `transport` and `fragment_source` must
-  /// outlive the readout.
+  /// `memory` is the fragment buffer, with `settings.layout`. It is zero-filled, or as a previous
+  /// process has left it. It and the other references must outlive the readout.
+  /// `previous` is the readout of the preceding source in the same process, if there is one. The
+  /// first of them has the filters' connections for all, so each needs `advance` after the others'
+  /// calls too, and none may be used after another one is destroyed.
   Readout(const ReadoutSettings& settings, Transport& transport, FragmentSource& fragment_source,
-          MutableByteView memory);
+          MutableByteView memory, PageAllocator& allocator, Readout* previous = nullptr);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
@@ -35,6 +39,14 @@ class Readout final : public Node, private FragmentStore {
   bool has_manager() const { return manager_.is_connected(); }
   /// True if a run is open, and the source is not masked for all of its undecided events.
   bool is_needed_by_run() const;
+  /// Asks the trigger for a hold, which lasts until the next process of this source grants credit.
+  void request_exit(Time now);
+  /// True after request_exit, unless it has_unsaved_raw_fragments, or awaits_fragments while it is
+  /// connected to the trigger. It waits for at most 1 s.
+  bool can_exit(Time now) const;
+  /// False if no run is open, or it has all fragments up to a hold of the trigger.
+  bool awaits_fragments() const;
+  bool has_unsaved_raw_fragments() const { return !raw_.get_queue().is_empty(); }
 
  private:
   /// Only a valid fragment ends kSilent.
@@ -48,12 +60,20 @@ class Readout final : public Node, private FragmentStore {
   void handle_stamped_request(RunNumber run, EventNumber pending_event) override;
 
   bool has_position() const { return buffer_->get_run() != 0; }
+  /// True if the buffer's fragments are of `run_`, although they may be those of a previous
+  /// process.
+  bool is_buffer_current() const {
+    const ManagerStatus& status = manager_.get_status();
+    return has_position() || (status.run == run_ && recovery_.has_run(status));
+  }
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }
   void update_source_state();
   bool enter_run(RunNumber run);
-  void create_buffer(RunNumber run, EventNumber first_event);
+  void create_buffer(RunNumber run, EventNumber first_event,
+                     std::optional<FragmentBuffer::Contents> contents = {});
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   bool has_unresolved_triggers() const;
+  void answer_evidence_request(Time now);
   bool handle_evidence_message(const Frame& frame, Time now);
   void handle_query(const TriggerBatch& query, Time now);
   void apply_query(const TriggerBatch& query, Time now);
@@ -70,14 +90,18 @@ class Readout final : public Node, private FragmentStore {
   BufferSettings settings_;
   uint64_t capacity_bytes_;
   Transport& transport_;
+  Transport& filter_transport_;
+  Readout* next_ = nullptr;  // In the same process.
   FragmentSource& source_;
   SourceProperties properties_;
   SourceController controller_;
   ManagerFollower manager_;
   RequestServer server_;
   EvidenceServer evidence_{transport_};
-  RawFragmentSender raw_{settings_.source, transport_};
+  RawFragmentSender raw_{settings_.source, filter_transport_};
   ChunkPool pool_;
+  BufferRecovery recovery_;
+  BufferExtension extension_;
   NodeCounters counters_;
   LoadMeter load_meter_{transport_};
 
@@ -87,7 +111,7 @@ class Readout final : public Node, private FragmentStore {
       start_time_;              // Set if a manager that it already followed has started the run.
   RunTimeBound manager_clock_;  // Dates a status that has waited in the network or a socket.
   ReleasedEvents released_;
-  // Always set. It discards all fragments until the trigger has given a position in `run_`.
+  // Always set. It discards all new fragments until the trigger has given a position in `run_`.
   std::optional<FragmentBuffer> buffer_;
   SourceState source_state_ = SourceState::kUnverified;  // It outlasts a resync.
   TriggerQueue triggers_;
@@ -96,14 +120,20 @@ class Readout final : public Node, private FragmentStore {
   EventNumber gap_end_ = 0;
   Time read_time_ = kNever;  // Of the next read that no other work prompts.
   Time last_read_time_;
-  bool is_polling_ = false;  // Input is too frequent to wake for each fragment.
+  bool is_polling_ = false;  // The source's descriptor does not wake this node.
+  Duration poll_interval_{};
+
+  bool is_catching_up_ = false;  // With the generator's triggers that have waited in an outage.
 
   bool has_query_ = false;  // The trigger has asked for credit on this connection.
-  std::optional<TriggerBatch> deferred_query_;  // Its resync waits for the announced triggers.
+  std::optional<TriggerBatch> deferred_query_;       // Its resync waits for the announced triggers.
+  std::optional<EvidenceRequest> evidence_request_;  // Not yet answered.
   EventNumber granted_limit_ = 0;
   bool has_requested_triggers_ = false;  // In the last credit.
   bool is_credit_due_ = false;
   Time credit_time_;
+  Time exit_deadline_ = kNever;             // Set by request_exit.
+  std::optional<EventNumber> final_count_;  // The trigger fires only the lower events.
   bool is_status_due_ = false;
   bool has_reported_lag_ = false;  // `status_` lacks events that had fired before the previous one.
   EventNumber status_fired_end_ = 0;  // ManagerStatus::fired_end at `status_time_`.

@@ -3,8 +3,16 @@
 #include "config/trigger_types.h"
 
 namespace talvik {
+namespace {
 
-ReadoutSettings::ReadoutSettings(const Config& config, SourceId source) {
+BufferLayout create_layout(const NodeConfig& node) {
+  return {node.buffer_size, node.extension_size, get_fragment_size(node.max_payload_size)};
+}
+
+}  // namespace
+
+ReadoutSettings::ReadoutSettings(const Config& config, SourceId source)
+    : layout(create_layout(config.nodes.at({Role::kReadout, source}))) {
   const NodeConfig& node = config.nodes.at({Role::kReadout, source});
   buffer = {source,
             node.max_payload_size,

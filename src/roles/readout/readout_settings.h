@@ -11,6 +11,7 @@ struct ReadoutSettings {
   ReadoutSettings(const Config& config, SourceId source);
 
   BufferSettings buffer;
+  BufferLayout layout;
   uint64_t reserve_size = 0;  ///< See NodeConfig::reserve_size.
 };
 

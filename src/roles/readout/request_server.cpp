@@ -17,7 +17,18 @@ bool is_valid_request(const FragmentRequest& request) {
          (request.trigger_times.empty() || request.trigger_times.size() == request.events.count);
 }
 
+size_t get_max_size(const FragmentRequest& request) {
+  return std::min<size_t>(request.max_bytes, kMaxResponseSize);
+}
+
 }  // namespace
+
+// Returns null if the process has no such source.
+RequestServer* RequestServer::find_server(uint16_t source_offset) {
+  RequestServer* server = this;
+  for (; server != nullptr && source_offset > 0; --source_offset) server = server->next_;
+  return server;
+}
 
 bool RequestServer::defer_message(NodeId filter, const auto& message) {
   if (!deferred_messages_.contains(filter) && !transport_.is_congested(filter)) return false;
@@ -27,26 +38,52 @@ bool RequestServer::defer_message(NodeId filter, const auto& message) {
 
 bool RequestServer::handle_message(const Frame& frame, Time now) {
   const auto accept_request = [&](FragmentRequest& message) {
-    if (!is_valid_request(message)) return false;
-    requested_end_ = std::max(requested_end_, {message.run, message.events.get_end()});
+    RequestServer* server = find_server(message.source_offset);
+    if (server == nullptr || server->find_server(message.appended_count) == nullptr ||
+        !is_valid_request(message)) {
+      return false;
+    }
+    server->add_requested_end(message);
     const Request request{frame.peer, frame.datagram.has_value(), std::move(message)};
-    if (frame.datagram || !defer_message(frame.peer, request)) handle_request(request, now);
+    if (frame.datagram || !server->defer_message(frame.peer, request))
+      server->handle_request(request, now);
     return true;
   };
   const auto accept_probe = [&](const PullProbe& probe) {
-    if (frame.datagram) return handle_probe(frame.peer, probe, Delivery::kDatagram, now);
-    if (!defer_message(frame.peer, probe)) handle_probe(frame.peer, probe, Delivery::kCopy, now);
+    RequestServer* server = find_server(probe.source_offset);
+    if (server == nullptr) return false;
+    if (frame.datagram) {
+      server->handle_probe(frame.peer, probe, Delivery::kDatagram, now);
+    } else if (!server->defer_message(frame.peer, probe)) {
+      server->handle_probe(frame.peer, probe, Delivery::kCopy, now);
+    }
+    return true;
   };
   return dispatch_message<FragmentRequest>(frame, accept_request) ||
          dispatch_message<PullProbe>(frame, accept_probe);
 }
 
+void RequestServer::add_requested_end(const FragmentRequest& request) {
+  requested_end_ = std::max(requested_end_, {request.run, request.events.get_end()});
+}
+
+// Returns true if the last event is pending. Its fragment may have arrived since the store last
+// read its source.
+bool RequestServer::check_early_request(const FragmentRequest& request, Time now) {
+  if (find_fragment(request, request.events.count - 1).state != FragmentLookup::kPending)
+    return false;
+  store_.handle_waiting_request(request.run, request.events, now);
+  return true;
+}
+
 void RequestServer::handle_request(const Request& request, Time now) {
   const FragmentRequest& message = request.message;
-  // The fragments may have arrived since the store last read its source.
-  const bool is_early =
-      find_fragment(message, message.events.count - 1).state == FragmentLookup::kPending;
-  if (is_early) store_.handle_waiting_request(message.run, message.events, now);
+  RequestServer* server = next_;
+  for (uint16_t count = 0; count < message.appended_count; ++count, server = server->next_) {
+    server->add_requested_end(message);
+    server->check_early_request(message, now);
+  }
+  const bool is_early = check_early_request(message, now);
   if (!serve_request(request) && !is_early) {
     store_.handle_waiting_request(message.run, message.events, now);
   }
@@ -83,7 +120,7 @@ void RequestServer::answer_waiting_requests() {
 
 void RequestServer::handle_probe(NodeId filter, const PullProbe& probe, Delivery delivery,
                                  Time now) {
-  PullEcho echo{probe.id};
+  PullEcho echo{.id = probe.id, .source_offset = probe.source_offset};
   for (auto entry = waiting_requests_.rbegin(); entry != waiting_requests_.rend(); ++entry) {
     const auto& [key, request] = *entry;
     if (request.filter != filter) continue;
@@ -109,7 +146,8 @@ bool RequestServer::serve_request(const Request& request) {
                             .gap_end = store_.get_gap_end(message.run),
                             .id = message.id,
                             .has_waited = request.has_waited,
-                            .is_source_down = store_.is_source_down()};
+                            .is_source_down = store_.is_source_down(),
+                            .source_offset = message.source_offset};
   const std::optional<EventNumber> pending_event = collect_fragments(request, response);
   if (pending_event) {
     if (!message.trigger_times.empty()) {
@@ -121,6 +159,8 @@ bool RequestServer::serve_request(const Request& request) {
     response.status = FragmentResponse::kNotYet;
     response.total_size = 0;
     response_parts_.clear();
+  } else if (response.events == message.events) {
+    append_sources(request, response);
   }
   if (!request.is_datagram) {
     transport_.send(request.filter, response, response_parts_,
@@ -162,7 +202,7 @@ void RequestServer::send_range(NodeId filter, FragmentResponse response, Payload
 std::optional<EventNumber> RequestServer::collect_fragments(const Request& request,
                                                             FragmentResponse& response) {
   const FragmentRequest& message = request.message;
-  const size_t max_size = std::min<size_t>(message.max_bytes, kMaxResponseSize);
+  const size_t max_size = get_max_size(message);
   response_parts_.clear();
   placeholders_.clear();
   if (find_fragment(message, message.events.count - 1).state == FragmentLookup::kPending) {
@@ -188,6 +228,25 @@ std::optional<EventNumber> RequestServer::collect_fragments(const Request& reque
     }
   }
   return std::nullopt;
+}
+
+// It ends before a source that needs the fields of a response for itself, or does not fit.
+void RequestServer::append_sources(const Request& request, FragmentResponse& response) {
+  const FragmentRequest& message = request.message;
+  for (RequestServer* server = next_; response.appended_count < message.appended_count;
+       server = server->next_) {
+    FragmentResponse part{.events = message.events};
+    if (server->store_.is_source_down() ||
+        server->store_.get_gap_end(message.run) > message.events.first ||
+        server->collect_fragments(request, part) || part.events != message.events ||
+        size_t{response.total_size} + part.total_size > get_max_size(message)) {
+      return;
+    }
+    response_parts_.insert(response_parts_.end(), server->response_parts_.begin(),
+                           server->response_parts_.end());
+    response.total_size += part.total_size;
+    ++response.appended_count;
+  }
 }
 
 ByteView RequestServer::add_placeholder(const FragmentRequest& request, uint32_t index,

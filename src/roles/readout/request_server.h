@@ -13,15 +13,21 @@ namespace talvik {
 /// pending event or for a congested connection: the filter finds and repairs every loss.
 class RequestServer {
  public:
-  /// The references must outlive the server.
-  RequestServer(SourceId source, Transport& transport, FragmentStore& store)
-      : source_(source), transport_(transport), store_(store) {}
+  /// The references must outlive the server. `previous` serves the preceding source of the same
+  /// process, if there is one, and must not be used after this server is destroyed.
+  RequestServer(SourceId source, Transport& transport, FragmentStore& store,
+                RequestServer* previous = nullptr)
+      : source_(source), transport_(transport), store_(store) {
+    if (previous != nullptr) previous->next_ = this;
+  }
 
-  /// Takes any message of a filter. Returns false if it is malformed.
+  /// Takes any message of a filter, also for the following sources. Returns false if it is
+  /// malformed.
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
   void handle_disconnect(NodeId peer);
   /// Answers the waiting requests that are ready. Call it after the store has changed.
   void answer_waiting_requests();
+  bool has_waiting_requests() const { return !waiting_requests_.empty(); }
   /// Answers what has waited for a connection that is no longer congested.
   void answer_deferred_messages(Time now);
   /// No filter has requested this or a later event of `run`.
@@ -37,6 +43,9 @@ class RequestServer {
     bool has_waited = false;  // For a pending event.
   };
 
+  RequestServer* find_server(uint16_t source_offset);
+  void add_requested_end(const FragmentRequest& request);
+  bool check_early_request(const FragmentRequest& request, Time now);
   bool defer_message(NodeId filter, const auto& message);
   void handle_request(const Request& request, Time now);
   void handle_probe(NodeId filter, const PullProbe& probe, Delivery delivery, Time now);
@@ -44,11 +53,13 @@ class RequestServer {
   bool serve_request(const Request& request);
   void send_range(NodeId filter, FragmentResponse response, PayloadRange range);
   std::optional<EventNumber> collect_fragments(const Request& request, FragmentResponse& response);
+  void append_sources(const Request& request, FragmentResponse& response);
   ByteView add_placeholder(const FragmentRequest& request, uint32_t index, uint16_t flags);
 
   SourceId source_;
   Transport& transport_;
   FragmentStore& store_;
+  RequestServer* next_ = nullptr;
   std::multimap<std::pair<RunNumber, EventNumber>, Request> waiting_requests_;  // By pending event.
   // A probe waits too, because its echo must not overtake a response.
   std::map<NodeId, std::deque<std::variant<Request, PullProbe>>> deferred_messages_;

@@ -30,14 +30,12 @@ class StorageNode final : public Node {
                  ManagerFollower(transport),
                  FailureDomains(settings.members)},
         monitor_(create_queue),
-        write_queue_(monitor_.monitor_queue(create_queue())),
+        writer_(context_.config,
+                [this, create_queue] { return monitor_.monitor_queue(create_queue()); }),
         ledger_queue_(monitor_.monitor_queue(create_queue())),
         maintenance_queue_(monitor_.monitor_queue(create_queue())),
         observe_archive_(std::move(observe_archive)),
         get_copy_progress_(std::move(get_copy_progress)) {}
-
-  /// A running job shares buffers with `writer_`, so it must end first.
-  ~StorageNode() override { write_queue_.reset(); }
 
   void handle_connect(NodeId peer, Time /*now*/) override {
     if (peer.role == Role::kStorage) context_.peers.insert(peer.index);
@@ -63,7 +61,9 @@ class StorageNode final : public Node {
   PayloadTarget get_payload_target(const Frame& frame, Time now) override {
     if (frame.peer.role == Role::kFilter && frame.type == BatchWrite::kType) {
       if (!is_writable()) return receiver_.discard_payload(frame.peer);
-      return receiver_.get_target(frame, now);
+      PayloadTarget target = receiver_.get_target(frame, now);
+      target.verify = verify_batch_fragments;
+      return target;
     }
     if (frame.peer.role != Role::kStorage ||
         (frame.type != LedgerFileResponse::kType && frame.type != FetchResponse::kType &&
@@ -76,6 +76,7 @@ class StorageNode final : public Node {
   }
 
   bool handle_message(const Frame& frame, Time now) override {
+    verified_size_ = frame.verified_size;
     switch (frame.peer.role) {
       case Role::kManager:
         return route<ManagerStatus, WitnessRequest, LedgerEntries>(frame, now);
@@ -211,8 +212,9 @@ class StorageNode final : public Node {
   std::optional<StagingArea::Arrival> take_batch(NodeId peer, const BatchKey& key) {
     std::shared_ptr<BufferPool::Buffer> buffer = receiver_.take_payload(peer);
     if (!buffer) return std::nullopt;
-    const auto parsed = parse_segment_batch(buffer->get_view(), key.run,
-                                            {key.first_event, key.batch_id, 0, buffer->size});
+    const auto parsed =
+        parse_segment_batch(buffer->get_view(), key.run,
+                            {key.first_event, key.batch_id, 0, buffer->size}, verified_size_);
     if (const auto* defect = std::get_if<std::string>(&parsed)) {
       spdlog::warn("refused a batch from {}: {}", format_node_id(peer), *defect);
       ++invalid_batch_count_;
@@ -271,8 +273,7 @@ class StorageNode final : public Node {
     };
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
     if (!arrival) return acknowledge(false, now);
-    const EventInterval events{key.first_event, key.first_event + arrival->header.event_count};
-    if (context_.ledger.is_decided(key.run, events)) {
+    if (context_.ledger.is_decided(key)) {
       // No later outcome can cite this acknowledgement, and a winner is here or being restored.
       if (key.run != context_.ledger.run) ++other_run_message_count_;
       return acknowledge(archive_.is_verified(), now);
@@ -311,9 +312,11 @@ class StorageNode final : public Node {
     if (request.is_probe) {
       return reader_.probe_batch(
           request.key, request.verifies, [this, peer, response](std::optional<bool> is_present) {
+            // A prune can overtake a probe that waits for its disk job.
+            const bool is_final = response.is_final && is_present.has_value() &&
+                                  !context_.get_pruning_ledger().is_pruned(response.key);
             context_.transport.send(
-                peer, FetchResponse{response.key, response.is_final && is_present.has_value(),
-                                    is_present.value_or(false)});
+                peer, FetchResponse{response.key, is_final, is_present.value_or(false)});
           });
     }
     reader_.read(request.key, [this, peer, response](std::optional<ByteView> batch, Time /*now*/) {
@@ -349,8 +352,9 @@ class StorageNode final : public Node {
 
   Context context_;
   DiskMonitor monitor_;
-  // Acknowledgements wait only for the first queue. Jobs hold no reference into this object.
-  std::unique_ptr<DiskQueue> write_queue_;
+  // Acknowledgements wait only for the queues of `writer_`. Jobs hold no reference into this
+  // object.
+  SegmentWriter writer_;
   std::unique_ptr<DiskQueue> ledger_queue_;
   std::unique_ptr<DiskQueue> maintenance_queue_;
   ArchiveObserver observe_archive_;
@@ -367,7 +371,6 @@ class StorageNode final : public Node {
       context_, *ledger_queue_,
       [this](const LedgerEntry& entry) { reconciler_.handle_entry(entry); },
       [this](uint64_t file_end) { staging_.protect_unplaced_batches(file_end); }};
-  SegmentWriter writer_{context_.config, *write_queue_};
   StagingArea staging_{context_, writer_, *maintenance_queue_, report_loss_};
   BatchReader reader_{staging_, *maintenance_queue_, report_loss_};
   BatchFetcher fetcher_{context_, writer_, staging_};
@@ -382,6 +385,7 @@ class StorageNode final : public Node {
   MovingAverage mean_event_bytes_{/*window=*/64};
   bool status_requested_ = false;
   uint64_t invalid_batch_count_ = 0;
+  size_t verified_size_ = 0;  // Of the frame that is being handled.
   uint64_t other_run_message_count_ = 0;
 };
 

@@ -1,4 +1,4 @@
-// The storage role (docs/storage.md).
+// The storage role (docs/internals/storage.md).
 #pragma once
 
 #include "base/disk.h"
@@ -11,8 +11,8 @@ namespace talvik {
 using ArchiveObserver = std::function<void(bool is_foreign, uint64_t synced_sequence)>;
 
 /// `incarnation` must be random and differ at each start. `create_queue` is called a few times,
-/// and returns independent queues on the node's data directory. `transport` must outlive the node.
-/// `get_copy_progress` describes the disk's copy of the trigger record.
+/// also later, and returns independent queues on the node's data directory. `transport` must
+/// outlive the node. `get_copy_progress` describes the disk's copy of the trigger record.
 std::unique_ptr<Node> create_storage_node(
     const StorageSettings& settings, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue,

@@ -16,8 +16,10 @@ constexpr Duration kDrainTime = 30ms;
 constexpr Duration kProbeInterval = 30ms;
 constexpr Duration kProbeSpacing = 2ms;
 // Limits the announcements to 10,000 a second, whatever the number of readouts
-// (journal/readout-reports.md).
+// (journal/readout-reports.md), unless filters wait for them.
 constexpr Duration kIntervalPerReceiver = 100us;
+// A broadcast that is followed sooner is not worth timing.
+constexpr Duration kMinTimedInterval = 4ms;
 
 }  // namespace
 
@@ -32,16 +34,20 @@ void Broadcaster::close_run() {
   query_ = {};
   sendable_end_ = broadcast_end_ = 0;
   requested_events_.reset();
+  timed_broadcast_.reset();
   for (Link& link : links_) link.next_event = link.limit = std::nullopt;
 }
 
-void Broadcaster::query_readouts(RunNumber run, const TriggerState& state, Time now) {
+void Broadcaster::query_readouts(LedgerId ledger_id, RunNumber run, const TriggerState& state,
+                                 Time now) {
   if (get_resync_count() != state.resync_count) {
     for (Link& link : links_) {
       link.next_event = link.limit = std::nullopt;
       link.credit_time = link.alive_time = now;
     }
   }
+  query_.ledger_id = ledger_id;
+  query_.run_id = state.run_id;
   query_.run = run;
   query_.query = true;
   query_.resync_count = state.resync_count;
@@ -87,6 +93,7 @@ void Broadcaster::handle_connect(SourceId source) {
 void Broadcaster::handle_disconnect(SourceId source) {
   links_[source].connected = false;
   links_[source].is_reconnecting = true;
+  links_[source].is_leaving = links_[source].has_confirmation = false;
   links_[source].next_event.reset();
 }
 
@@ -99,6 +106,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   link.alive_time =
       std::max(link.alive_time, now < stall_end_time_ + kDrainTime ? stall_start_time_ : now);
   link.is_unresponsive = link.is_reconnecting = false;
+  link.is_leaving = credit.is_leaving;
   link.limit = credit.limit;
   link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
   link.released_below = credit.released_below.value_or(UINT64_MAX);
@@ -106,18 +114,32 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   link.next_event = credit.needs_triggers
                         ? std::optional(std::max(link.next_event.value_or(0), credit.next_event))
                         : std::nullopt;
+  // The next broadcast leaves the trigger's thread and link idle for as long as this one took.
+  if (timed_broadcast_ && timed_broadcast_->last_source == source &&
+      credit.next_event >= timed_broadcast_->end_event) {
+    broadcast_time_ = std::min(broadcast_time_, now + (now - timed_broadcast_->start_time));
+    timed_broadcast_.reset();
+  }
   send_triggers_to(source);
 }
 
 Time Broadcaster::send_triggers(Time now) {
   if (broadcast_end_ >= sendable_end_) return kNever;
   if (now < broadcast_time_) return broadcast_time_;
-  broadcast_end_ = sendable_end_;
+  const bool has_fired = query_.first_event > std::exchange(broadcast_end_, sendable_end_);
   broadcast_time_ = now;
+  timed_broadcast_.reset();
   for (size_t source = 0; source < links_.size(); ++source) {
-    if (links_[source].next_event) broadcast_time_ += kIntervalPerReceiver;
+    const std::optional<EventNumber> first_event = links_[source].next_event;
+    if (!first_event) continue;
+    broadcast_time_ += kIntervalPerReceiver;
     send_triggers_to(source);
+    if (const EventNumber end = *links_[source].next_event; has_fired && end > *first_event)
+      timed_broadcast_ = {now, static_cast<SourceId>(source), end};
   }
+  if (broadcast_time_ - now < kMinTimedInterval) timed_broadcast_.reset();
+  // A readout answers a query with its credit at once, and this one follows all announcements.
+  if (timed_broadcast_) send_query(timed_broadcast_->last_source);
   return kNever;
 }
 
@@ -140,7 +162,10 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     reconnecting_count += link.is_reconnecting && !link.down ? 1 : 0;
     if (!link.has_failed()) continue;
     if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
-    const bool is_testable = !link.is_unresponsive && link.failure->needs_test_triggers;
+    hold->failed_sources.push_back(static_cast<SourceId>(source));
+    hold->needs_final_count |= link.is_leaving;
+    const bool is_testable =
+        !link.is_unresponsive && !link.is_leaving && link.failure->needs_test_triggers;
     hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
     unresponsive_count += link.is_unresponsive ? 1 : 0;
   }
@@ -149,6 +174,16 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     hold->cause = BusyCause::kReadout;
   if (hold) hold->are_readouts_reconnecting = 2 * reconnecting_count > required_count;
   return hold;
+}
+
+void Broadcaster::confirm_hold(std::optional<EventNumber> final_count) {
+  for (size_t source = 0; source < links_.size(); ++source) {
+    Link& link = links_[source];
+    if (!link.is_leaving || link.has_confirmation || !(link.is_masked || final_count)) continue;
+    link.has_confirmation = true;
+    transport_.send({Role::kReadout, static_cast<SourceId>(source)},
+                    HoldConfirmation{query_.run, link.is_masked ? sendable_end_ : *final_count});
+  }
 }
 
 // A stall of this process is no readout's silence.

@@ -24,6 +24,8 @@ class Broadcaster {
     std::optional<EventNumber> test_limit;
     /// Most required readouts have granted no credit since their connections closed.
     bool are_readouts_reconnecting = false;
+    bool needs_final_count = false;  ///< A readout is leaving; see confirm_hold.
+    std::vector<SourceId> failed_sources;
   };
 
   /// The references must outlive it.
@@ -32,7 +34,7 @@ class Broadcaster {
   /// Forgets all credit. Sends nothing until `query_readouts`.
   void close_run();
   /// Asks every readout for its credit in `run`, after the resyncs of `state`.
-  void query_readouts(RunNumber run, const TriggerState& state, Time now);
+  void query_readouts(LedgerId ledger_id, RunNumber run, const TriggerState& state, Time now);
   /// Of the last query; unset without one.
   std::optional<uint32_t> get_resync_count() const;
   /// The events below `sendable_end` may be announced. A restarted readout starts at `position`.
@@ -46,11 +48,14 @@ class Broadcaster {
   void handle_disconnect(SourceId source);
   void handle_credit(SourceId source, const TriggerCredit& credit, Time now);
   /// Announces the new triggers, unless the last broadcast was too recent for its size. Returns the
-  /// time for the next call.
+  /// time for the next call, which a credit may advance.
   Time send_triggers(Time now);
 
   /// Call it on each poll of the device.
   std::optional<Hold> check_readouts(Time now);
+  /// Lets the readouts that are leaving go. `final_count` is set if the device has obeyed the Hold
+  /// of the last check_readouts, and has fired exactly the lower events.
+  void confirm_hold(std::optional<EventNumber> final_count);
   /// True if the last check_readouts, after a stall of this process, could not yet tell whether a
   /// readout has failed during that stall. No trigger may be scheduled until it can.
   bool is_awaiting_heartbeat() const { return is_awaiting_heartbeat_; }
@@ -87,11 +92,20 @@ class Broadcaster {
     Time probe_time;                                 // The earliest for its next probe.
     bool is_unresponsive = false;                    // Until its next credit.
     bool is_reconnecting = false;                    // From a disconnect until its next credit.
+    bool is_leaving = false;                         // Until its connection closes.
+    bool has_confirmation = false;                   // Likewise.
     std::optional<FailedSource> failure;
     EventNumber requested_event = UINT64_MAX;  // Of its last credit, also after a disconnect.
 
     // A readout that is down without a failure is not part of this run.
-    bool has_failed() const { return failure || (is_unresponsive && !down); }
+    bool has_failed() const { return failure || is_leaving || (is_unresponsive && !down); }
+  };
+
+  // A broadcast of triggers that had fired. It ends with a credit that confirms its last batch.
+  struct TimedBroadcast {
+    Time start_time;
+    SourceId last_source = 0;
+    EventNumber end_event = 0;
   };
 
   Duration get_listening_time(Time now) const;
@@ -115,6 +129,7 @@ class Broadcaster {
   EventNumber sendable_end_ = 0;
   EventNumber broadcast_end_ = 0;
   Time broadcast_time_;  // The earliest for the next broadcast.
+  std::optional<TimedBroadcast> timed_broadcast_;
   // Most readouts get the same events, which are encoded once.
   std::optional<std::pair<EventNumber, EventNumber>> requested_events_;
   Bytes encoded_batch_;

@@ -12,7 +12,7 @@ class TestTriggerPacer {
  public:
   /// Starts the interval before the next test trigger. Call it on each poll that needs none.
   void restart_interval(Time now);
-  /// Lets the next test trigger follow at once, because the source does not answer the type of the
+  /// Lets the next test trigger follow at once, because no failed source answers the type of the
   /// event before `next_event`.
   void ignore_last_trigger(EventNumber next_event) {
     if (test_event_ && next_event == *test_event_ + 1) test_event_.reset();

@@ -3,14 +3,23 @@
 #include "base/assert.h"
 #include "base/log.h"
 #include "format/time_accounting.h"
+#include "roles/common/outage.h"
 
 namespace talvik {
 namespace {
 
+constexpr Duration kFirstReadingTimeout = 500ms;
+constexpr Duration kMaxFirstReadingLag = 20ms;
 constexpr Duration kStandbyInterval = 100ms;
 constexpr Duration kHealthInterval = 1s;
 constexpr Duration kHeartbeatPollInterval = 1ms;
 constexpr EventNumber kMaxMessageEvents = 65536;
+// Outcomes wait for the sync of their triggers. So a chunk of hardware triggers closes before
+// `trigger.tick` has passed, once it has enough events to outweigh its header.
+constexpr Duration kMinFlushInterval = 5ms;
+constexpr uint64_t kMinEarlyFlushEventCount = 256;
+// The share of a buffer that the generator may fire ahead while the readouts catch up.
+constexpr uint64_t kCatchUpMarginDivisor = 4;
 
 }  // namespace
 
@@ -90,6 +99,7 @@ bool Trigger::handle_readout_message(const Frame& frame, Time now) {
 }
 
 Time Trigger::advance(Time now) {
+  if (!process_start_time_) process_start_time_ = now;
   if (now >= health_time_) {
     health_time_ = now + kHealthInterval;
     health_error_ = device_.check_health(now);
@@ -227,11 +237,15 @@ void Trigger::create_driver(Time now) {
                     std::bind_front(&TypeCredits::add_reading, &run_.type_credits)}),
       transition_sequence_, record.ends_in_pause(), run_.has_record_ended,
       record.get_corrections()};
+  for (const auto& [cause, duration] : totals.dead_times) {
+    if (cause == BusyCause::kUnmeasured) origin.unmeasured_time += duration;
+  }
   run_.driver = device_.is_software()
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, evidence_, std::move(origin),
                                              run_.previous_incarnation == 0, now);
-  run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns, now);
+  run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns,
+                              get_control().outage, now);
   poll_time_ = now;
 }
 
@@ -304,7 +318,8 @@ void Trigger::poll_device(Time now) {
        .sync_time = recorder_.get_wait_time(now)},
       now);
   std::optional<EventNumber> limit;
-  if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
+  if (has_queried && credit.end_event)
+    limit = extend_limit(delay_limit(*credit.end_event, now), now);
   if (limit) limit = apply_hold(hold, *limit, now);
   const StorageLimit& storage = run_.storage_limit;
   const bool is_storage_limited = limit > storage.end_event;
@@ -335,14 +350,28 @@ void Trigger::poll_device(Time now) {
                                             run_.previous_clock.get_run_time(now),
                                             run_.is_start_age_measured,
                                             is_storage_limited && storage.cause,
-                                            hold.has_value()};
+                                            hold.has_value(),
+                                            hold && hold->needs_final_count};
   poll_time_ = now + driver.poll_device(conditions, now);
-  if (device_.is_software() || now >= flush_time_) {
-    flush_time_ = now + settings_.tick;
+  broadcaster_.confirm_hold(driver.has_stopped_firing() ? driver.get_next_event()
+                                                        : driver.get_final_count());
+  const bool is_chunk_large = driver.get_next_event() - flushed_end_ >= kMinEarlyFlushEventCount;
+  const Duration flush_interval =
+      is_chunk_large ? std::min(kMinFlushInterval, settings_.tick) : settings_.tick;
+  if (device_.is_software() || now >= flush_time_ + flush_interval) {
+    flush_time_ = now;
+    flushed_end_ = driver.get_next_event();
     driver.flush_chunk();
   }
-  if (!had_clock && driver.get_run_time(now) && is_start_unmeasured())
-    run_.classifier.set_unmeasured_end(*driver.get_run_time(now));
+  if (const std::optional<Duration> run_time = driver.get_run_time(now); run_time && !had_clock) {
+    run_.first_clock_time = now;
+    if (is_start_unmeasured()) run_.classifier.set_unmeasured_end(*run_time);
+    // An event that a lost record lacks does not date the failure.
+    const Duration recovery_end =
+        run_.is_record_missing ? 0ns : *run_time - (now - *process_start_time_) + kCreditTimeout;
+    run_.classifier.set_unobserved_intervals(
+        run_.cause_finder.find_unobserved_intervals(*run_time, now), recovery_end);
+  }
   record_chunks(driver.find_pauses(conditions, now), cause);
   const bool is_busy =
       status.state == RunState::kRunning && !driver.is_finished() && had_clock &&
@@ -358,7 +387,7 @@ void Trigger::poll_device(Time now) {
   if (driver.get_resync_count() == state.resync_count && (!has_queried || starts_late)) {
     for (SourceId source = 0; source < settings_.source_count; ++source)
       request_announcements(source);
-    broadcaster_.query_readouts(run_.number, state, now);
+    broadcaster_.query_readouts(status.ledger_id, run_.number, state, now);
   }
 }
 
@@ -379,15 +408,26 @@ EventNumber Trigger::delay_limit(EventNumber limit, Time now) {
 // Credit assumes the maximum fragment size, and grows as smaller fragments arrive. Software
 // triggers that wait for a commit bring none, so they are not charged to it, up to what the buffers
 // would hold. No buffer can overflow: they are announced only within each readout's credit.
-EventNumber Trigger::extend_limit(EventNumber credit_limit) {
+EventNumber Trigger::extend_limit(EventNumber credit_limit, Time now) {
   const EventNumber issued_end = get_control().issued_end;
   const EventNumber recorded_end = run_.record.get_open_block().end_event;
-  if (device_.is_software() && recorded_end > issued_end) {
+  if (!device_.is_software()) return credit_limit;
+  // After an outage, its triggers stay uncharged until the readouts have caught up with them.
+  const uint64_t margin = settings_.buffer_event_count / kCatchUpMarginDivisor;
+  uint64_t waiting_count = EventInterval{issued_end, recorded_end}.count_events();
+  uint64_t& outage_count = run_.outage_count;
+  outage_count =
+      std::min(outage_count, EventInterval{credit_limit, recorded_end + margin}.count_events());
+  if (is_outage(manager_, now)) outage_count = std::max(outage_count, waiting_count);
+  outage_count =
+      outage_count > margin ? std::min(outage_count, settings_.extension_event_count) : 0;
+  waiting_count = std::max(waiting_count, outage_count);
+  if (waiting_count > 0) {
     const EventNumber buffer_end =
         recorded_end - manager_.get_status().released.count_unreleased_below(recorded_end) +
-        settings_.buffer_event_count;
-    run_.extended_limit = std::max(
-        run_.extended_limit, std::min(credit_limit + (recorded_end - issued_end), buffer_end));
+        settings_.buffer_event_count + (outage_count > 0 ? settings_.extension_event_count : 0);
+    run_.extended_limit =
+        std::max(run_.extended_limit, std::min(credit_limit + waiting_count, buffer_end));
   }
   return std::max(credit_limit, run_.extended_limit);
 }
@@ -400,16 +440,17 @@ EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, Ev
     run_.test_triggers.restart_interval(now);
     return hold ? 0 : limit;
   }
-  if (const SourceId source = hold->cause.index; source < settings_.answered_types.size()) {
-    const EventNumber next_event = run_.driver->get_next_event();
-    const TriggerType type = get_trigger_type(triggers_.get_types({next_event - 1, 1}), 0);
-    if (!settings_.answered_types[source].contains(type))
-      run_.test_triggers.ignore_last_trigger(next_event);
-  }
+  const EventNumber next_event = run_.driver->get_next_event();
+  const auto answers_last_trigger = [&](SourceId source) {
+    return source >= settings_.answered_types.size() ||
+           settings_.answered_types[source].contains(
+               get_trigger_type(triggers_.get_types({next_event - 1, 1}), 0));
+  };
+  if (std::ranges::none_of(hold->failed_sources, answers_last_trigger))
+    run_.test_triggers.ignore_last_trigger(next_event);
   const bool has_other_sources = broadcaster_.get_limit().source.has_value();
   return run_.test_triggers.update_limit(
-      run_.driver->get_next_event(),
-      has_other_sources ? std::min(limit, *hold->test_limit) : *hold->test_limit, now);
+      next_event, has_other_sources ? std::min(limit, *hold->test_limit) : *hold->test_limit, now);
 }
 
 // A trigger forces the dead time before it into the record, although an unknown pause may cover it.
@@ -510,6 +551,12 @@ void Trigger::send_status(Time now) {
   status.totals = run_.totals.get_totals();
   if (const DeviceDriver* driver = run_.driver.get()) {
     status.run_time = driver->get_run_time(now);
+    // A first reading from before a stall sets the clock late until the next one is accepted. With
+    // an echo, the manager would take that clock as an upper bound.
+    if (status.run_time && now < run_.first_clock_time + kFirstReadingTimeout &&
+        run_.previous_clock.get_run_time(now) > *status.run_time + kMaxFirstReadingLag) {
+      status.echoed_send_time.reset();
+    }
     status.finished |= run_.has_record_ended && driver->is_finished();
     if (const std::optional<uint32_t> resync_count = driver->get_resync_count()) {
       status.resync_count = *resync_count;

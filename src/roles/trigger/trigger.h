@@ -48,6 +48,7 @@ class Trigger final : public Node {
     PauseClassifier classifier;
     Duration confirmed_time{};           // See RunPauses.
     std::optional<Duration> busy_time;   // The last run time without credit, after dead time.
+    Time first_clock_time{};             // When `driver` first had a run time.
     bool awaits_confirmation = false;    // Of `busy_time`, so the device gets no credit.
     bool has_dead_time = false;          // In the last recorded chunk.
     RunTimeBound start_age;              // The time since the commit of the start.
@@ -64,6 +65,7 @@ class Trigger final : public Node {
     EventNumber delivered_end = 0;    // On the present connection to the manager.
     StorageLimit storage_limit;
     EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
+    uint64_t outage_count = 0;       // The triggers of an outage that are not charged to credit.
     TestTriggerPacer test_triggers;
     TypeCredits type_credits;
     BusyCauseFinder cause_finder;
@@ -86,7 +88,7 @@ class Trigger final : public Node {
   bool is_start_unmeasured() const;
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
-  EventNumber extend_limit(EventNumber credit_limit);
+  EventNumber extend_limit(EventNumber credit_limit, Time now);
   EventNumber apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit, Time now);
   EventNumber await_confirmation(EventNumber limit, Time now);
   void record_chunks(const RunPauses& pauses, BusyCause cause);
@@ -111,8 +113,10 @@ class Trigger final : public Node {
   LoadMeter load_meter_{transport_};
   uint64_t transition_sequence_ = 0;
   Run run_;
+  std::optional<Time> process_start_time_;
   Time poll_time_;
-  Time flush_time_;
+  Time flush_time_;  // Of the last chunk that was closed, before the event `flushed_end_`.
+  EventNumber flushed_end_ = 0;
   Time standby_time_;
   Time health_time_;
   std::string health_error_;

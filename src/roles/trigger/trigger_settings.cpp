@@ -7,14 +7,18 @@ namespace talvik {
 
 TriggerSettings create_trigger_settings(const Config& config) {
   uint64_t event_count = UINT32_MAX;
+  uint64_t extension_count = UINT32_MAX;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     const auto payload_size = static_cast<size_t>(get_mean_payload_size(config, source));
-    event_count = std::min(event_count, config.nodes.at({Role::kReadout, source}).buffer_size /
-                                            get_fragment_size(payload_size));
+    const NodeConfig& node = config.nodes.at({Role::kReadout, source});
+    event_count = std::min(event_count, node.buffer_size / get_fragment_size(payload_size));
+    extension_count =
+        std::min(extension_count, node.extension_size / get_fragment_size(payload_size));
   }
   const TriggerConfig& trigger = config.trigger;
   return {.source_count = config.cluster.readouts,
           .buffer_event_count = event_count,
+          .extension_event_count = extension_count,
           .rate = trigger.rate,
           .luminosity_block = trigger.luminosity_block,
           .tick = trigger.tick,

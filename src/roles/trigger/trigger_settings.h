@@ -11,6 +11,7 @@ struct TriggerSettings {
   uint16_t source_count = 0;
   /// The number of events of the mean size that every readout's buffer holds.
   uint64_t buffer_event_count = 0;
+  uint64_t extension_event_count = 0;  ///< So many more fit during an outage.
   double rate = 0;  ///< The highest trigger rate that the operator expects, in Hz.
   Duration luminosity_block{};
   Duration tick{};
@@ -21,6 +22,8 @@ struct TriggerSettings {
   std::vector<TriggerTypeConfig> types;
   std::vector<AnsweredTypes> answered_types;  ///< See list_answered_types.
   uint64_t ledger_id = 0;                     ///< From kLedgerIdFile; 0 if the disk has none.
+  /// Random, and equal for all processes that share the monotonic clock.
+  uint64_t boot_id = 0;
 };
 
 TriggerSettings create_trigger_settings(const Config& config);

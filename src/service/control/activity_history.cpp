@@ -54,6 +54,7 @@ ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStat
       .mean_latency = current.mean_latency,
       // Events that are stuck have no latency yet, and must not leave the plot flat.
       .max_latency = std::max(current.max_latency, current.oldest_event_age),
+      .overhead = current.overhead[2],
       .slot_utilization = compute_slot_utilization(previous.farm, current.farm)};
   measure_dead_time(previous, current, sample);
   return sample;

@@ -20,9 +20,11 @@ struct ActivitySample {
   std::optional<BusyCause> dead_time_cause;  ///< The one with the largest share.
   Duration mean_latency{};
   Duration max_latency{};
+  Duration overhead{};  ///< Its 99.9th percentile.
   double slot_utilization = 0;
   TALVIK_FIELDS(unix_time_s, trigger_rate_hz, decision_rate_hz, accept_rate_hz, built_bytes_per_s,
-                dead_time_fraction, dead_time_cause, mean_latency, max_latency, slot_utilization)
+                dead_time_fraction, dead_time_cause, mean_latency, max_latency, overhead,
+                slot_utilization)
 };
 
 struct RecentActivity {

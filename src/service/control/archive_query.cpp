@@ -1,6 +1,6 @@
 #include "service/control/archive_query.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
@@ -16,6 +16,8 @@ using nlohmann::json;
 
 constexpr Duration kQueryTimeout = 4s;
 constexpr Duration kNodeTimeout = 2s;
+// The sum of a long run reads thousands of files.
+constexpr Duration kHistogramTimeout = 30s;
 constexpr Duration kTriggerTimeout = 500ms;
 constexpr Duration kRetryInterval = 20ms;
 
@@ -39,7 +41,8 @@ std::vector<uint16_t> rank_storage_nodes(const ClusterStatus& status) {
 /// default all that report.
 std::optional<json> query_archive(const Config& config, const ClusterStatus& status,
                                   const std::string& path, QueryParameters parameters = {},
-                                  std::vector<uint16_t> indices = {}) {
+                                  std::vector<uint16_t> indices = {},
+                                  Duration node_timeout = kNodeTimeout) {
   parameters.erase("min_sequence");
   parameters.emplace("min_sequence", std::to_string(status.sequence));
   const std::string target = httplib::append_query_params(path, parameters);
@@ -50,7 +53,7 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
   while (!indices.empty() && get_monotonic_time() < deadline) {
     const NodeId node{Role::kStorage, indices.front()};
     indices.erase(indices.begin());
-    const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
+    const httplib::Result result = send_http_request(config, node, target, node_timeout);
     if (result && result->status == 200) {
       json answer = json::parse(result->body);
       if (!answer.contains("errors")) return answer;
@@ -195,6 +198,17 @@ json query_run_latency(const Config& config, const ClusterStatus& status, RunNum
       query_archive(config, status, fmt::format("/v1/runs/{}/latency", run), {}, indices);
   if (!latency) throw_unknown_run(status, run);
   return std::move(*latency);
+}
+
+json query_run_histograms(const Config& config, const ClusterStatus& status, RunNumber run,
+                          QueryParameters parameters) {
+  if (run == 0 || run > status.run) throw_unknown_run(status, run);
+  parameters.erase("nodes");
+  parameters.emplace("nodes", fmt::to_string(fmt::join(rank_storage_nodes(status), ".")));
+  auto answer = query_archive(config, status, fmt::format("/v1/runs/{}/histograms", run),
+                              std::move(parameters), {}, kHistogramTimeout);
+  if (!answer) throw_unknown_run(status, run);
+  return std::move(*answer);
 }
 
 RecordedLuminosityBlocks query_recorded_blocks(const Config& config, ClusterStatus status,

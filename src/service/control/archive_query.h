@@ -38,6 +38,10 @@ nlohmann::json query_run_summary(const Config& config, const ClusterStatus& stat
 /// Returns the answer of a storage node's LatencyScanner. Throws HttpError.
 nlohmann::json query_run_latency(const Config& config, const ClusterStatus& status, RunNumber run);
 
+/// Returns the answer of query_histograms. Throws HttpError.
+nlohmann::json query_run_histograms(const Config& config, const ClusterStatus& status,
+                                    RunNumber run, QueryParameters parameters);
+
 /// Returns Command::recorded_blocks for the deletion `command`. Throws HttpError.
 RecordedLuminosityBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
                                                const Command& command);

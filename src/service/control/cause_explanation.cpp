@@ -22,8 +22,10 @@ std::string format_mask_command(BusyCause cause) {
 
 Explanation explain_failed_readout(const ClusterStatus& status, BusyCause cause) {
   const ReadoutReport* readout = find_report(status.readouts, cause);
-  if (readout == nullptr)
-    return {"most readouts do not respond", "Check their power and their network."};
+  if (readout == nullptr) {
+    return {"most readouts are restarting or do not respond",
+            "Unless you have restarted them, check their power and their network."};
+  }
   const std::string name = format_busy_cause(cause);
   if (readout->holds_trigger && readout->is_desynchronized) {
     return {name + " stays desynchronized, so the trigger is held",

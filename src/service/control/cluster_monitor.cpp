@@ -47,6 +47,7 @@ std::optional<ClusterStatus> ClusterMonitor::get_status() const {
   if (!status) return std::nullopt;
   // A new manager knows the committed outcomes before the trigger has reported to it.
   status->triggered = std::max(status->triggered, count_decided_events(*status));
+  if (config_.playback) status->playback_run = config_.playback->run;
   status->transfer.max_backlog_age = get_max_backlog_age(config_);
   {
     const std::lock_guard lock(mutex_);

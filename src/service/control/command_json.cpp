@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include <sstream>
+
+#include "config/membership.h"
 #include "service/control/status_json.h"
 
 namespace talvik {
@@ -158,6 +161,31 @@ void parse_target(std::string name, const std::vector<Role>& roles, const Config
   command.target_name = std::move(name);
 }
 
+/// `word` is "all", a role, "rack:INDICES", or a target of parse_target.
+std::vector<NodeId> select_restart_nodes(const std::string& word, const Config& config) {
+  if (word == "all") return list_nodes(config);
+  if (word.starts_with("rack:") || parse_role(word))
+    return select_nodes(config, parse_node_selector(word));
+  Command command;
+  parse_target(word, get_command_spec(Command::kRestart).target_roles, config, command);
+  return select_nodes(
+      config, {NodeSelector::Kind::kIndices, command.target.role, command.get_target_indices()});
+}
+
+void parse_restart_target(std::string target, const Config& config, Command& command) {
+  std::set<NodeId> processes;
+  std::istringstream words(target);
+  for (std::string word; words >> word;) {
+    for (const NodeId node : select_restart_nodes(word, config)) {
+      if (!config.retired_nodes.contains(node)) processes.insert(get_process_node(config, node));
+    }
+  }
+  if (processes.empty())
+    throw InputError(fmt::format("target=\"{}\" names no node that is in service", target));
+  command.nodes.assign(processes.begin(), processes.end());
+  command.target_name = std::move(target);
+}
+
 json encode_notice(const Notice& notice) {
   return {{"unix_time_ns", notice.unix_time_ns},
           {"kind", notice.kind},
@@ -275,7 +303,9 @@ Command decode_command(const std::string& body, const Config& config) {
   if (spec.run_scope == RunScope::kStopped && command.run == 0) {
     throw InputError(fmt::format("command {} requires a run of 1 or more", spec.name));
   }
-  if (!spec.target_roles.empty()) {
+  if (spec.kind == Command::kRestart) {
+    parse_restart_target(reader.take_text("target", kMaxPathLength), config, command);
+  } else if (!spec.target_roles.empty()) {
     parse_target(reader.take_text("target", kMaxNameLength), spec.target_roles, config, command);
   }
   if (!spec.argument_name.empty()) {

@@ -15,6 +15,15 @@ constexpr double kSignificantCount = 30;
 constexpr double kBaselineMargin = 3;
 /// A flood has ended once it lacks this many firings.
 constexpr double kMaxDeficitCount = 10;
+/// Rejections commit while kept events wait for storage, so events that commit out of order are a
+/// biased sample. Counts stay pending until such events are at most this share of them.
+constexpr double kMaxOutOfOrderShare = 0.25;
+
+/// Returns the number of committed events that follow an undecided one.
+uint64_t count_out_of_order_events(const ClusterStatus& status) {
+  return get_increase(get_increase(status.first_event, status.decided_below),
+                      count_decided_events(status));
+}
 
 }  // namespace
 
@@ -51,21 +60,33 @@ FaultCounts FaultWindow::add_status(const ClusterStatus& status) {
 std::vector<PathActivity> PathHistory::add_interval(const ClusterStatus& previous,
                                                     const ClusterStatus& current,
                                                     double interval_s) {
-  const auto selected =
-      static_cast<double>(get_increase(previous.selected_events, current.selected_events));
-  if (std::exchange(run_, current.run) != current.run) paths_.clear();
+  if (std::exchange(run_, current.run) != current.run) {
+    paths_.clear();
+    pending_ = {};
+  }
   // A new manager lists the paths only once it knows the menu.
   paths_.resize(std::max(paths_.size(), current.paths.size()));
+  pending_.fired_counts.resize(paths_.size());
+  pending_.selected_count +=
+      static_cast<double>(get_increase(previous.selected_events, current.selected_events));
+  pending_.interval_s += interval_s;
+  const bool is_biased = static_cast<double>(count_out_of_order_events(current)) >
+                         kMaxOutOfOrderShare * pending_.selected_count;
   std::vector<PathActivity> paths;
   for (size_t index = 0; index < current.paths.size(); ++index) {
     const PathReport& after = current.paths[index];
     const PathReport before = index < previous.paths.size() ? previous.paths[index] : PathReport{};
     const auto fired = static_cast<double>(get_increase(before.fired, after.fired));
     const auto kept = static_cast<double>(get_increase(before.kept, after.kept));
-    const PathActivity::Anomaly anomaly = paths_[index].add_counts(fired, selected, interval_s);
+    pending_.fired_counts[index] += fired;
+    const PathActivity::Anomaly anomaly =
+        is_biased ? paths_[index].add_counts(0, 0, 0)
+                  : paths_[index].add_counts(pending_.fired_counts[index], pending_.selected_count,
+                                             pending_.interval_s);
     paths.push_back({after.name, fired / interval_s, kept / interval_s,
                      is_run_in_progress(current) ? anomaly : PathActivity::kNone});
   }
+  if (!is_biased) pending_ = {};
   return paths;
 }
 

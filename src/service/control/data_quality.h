@@ -75,8 +75,16 @@ class PathHistory {
     PathActivity::Anomaly add_counts(double fired, double selected, double interval_s);
   };
 
+  /// The counts of the latest intervals, which `paths_` does not include yet.
+  struct PendingCounts {
+    std::vector<double> fired_counts;  // By path.
+    double selected_count = 0;
+    double interval_s = 0;
+  };
+
   RunNumber run_ = 0;
   std::vector<Path> paths_;
+  PendingCounts pending_;  // A standby does not inherit it.
 
  public:
   TALVIK_FIELDS(run_, paths_)

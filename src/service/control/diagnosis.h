@@ -15,7 +15,7 @@ using AlarmSubject = std::variant<NodeId, std::string>;
 
 struct Finding {
   Severity severity = Severity::kOk;
-  std::string_view code;  ///< Stable; one of those in docs/operations.md.
+  std::string_view code;  ///< Stable; one of those in docs/guides/shift.md.
   std::optional<NodeId> node;
   std::string message;
   std::string advice;

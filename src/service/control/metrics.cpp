@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include "base/latency_histogram.h"
 #include "base/version.h"
 #include "format/time_accounting.h"
 #include "service/control/diagnosis.h"
@@ -76,6 +77,10 @@ void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.counts.accepted, {{"outcome", "accepted"}})
       .add_value(status.counts.rejected, {{"outcome", "rejected"}})
       .add_value(status.counts.incomplete, {{"outcome", "incomplete"}});
+  metrics.add_family("reduced_events_total", "Rejected events of this run that have a record.")
+      .add_value(status.counts.reduced);
+  metrics.add_family("reduced_bytes_total", "Size of one copy of this run's records.")
+      .add_value(status.counts.reduced_bytes);
   const RecordedFraction fraction = get_recorded_fraction(status);
   metrics
       .add_family("recorded_ratio",
@@ -113,6 +118,9 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.mean_latency);
   metrics.add_family("latency_max_seconds", "Largest latency of the last second.")
       .add_value(status.max_latency);
+  metrics.add_family("overhead_seconds", "Latency without the selection time, in the last second.");
+  for (size_t index = 0; const char* name : kQuantileNames)
+    metrics.add_value(status.overhead[index++], {{"statistic", name}});
   metrics.add_family("draining_events", "Late events that are being decided behind fresh ones.")
       .add_value(status.draining_event_count);
   metrics.add_family("oldest_event_age_seconds", "Age of the oldest event without an outcome.")
@@ -231,6 +239,13 @@ void add_path_metrics(const ClusterStatus& status, MetricSet& metrics) {
   add_member("path_fired_total", "Events of this run before the prescale.", &PathReport::fired);
   add_member("path_kept_total", "Events of this run after the prescale.", &PathReport::kept);
   add_member("path_prescale", "The current prescale.", &PathReport::prescale);
+  if (!status.histogram_events) return;
+  metrics.add_family("histogram_events_total", "Events of this run that its histograms cover.");
+  metrics.add_value(*status.histogram_events, {});
+  metrics.add_family("path_cpu_seconds_total", "The processor time of the path in those events.");
+  for (const PathReport& path : status.paths) {
+    if (path.cpu_seconds) metrics.add_value(*path.cpu_seconds, {{"path", path.name}});
+  }
 }
 
 void add_storage_metrics(const ClusterStatus& status, MetricSet& metrics) {
@@ -267,7 +282,9 @@ void add_alarm_metrics(const ClusterStatus& status, const RecentActivity& activi
 std::string format_metrics(const ClusterStatus& status, const RecentActivity& activity) {
   MetricSet metrics;
   // The nodes report to a manager that cannot commit until another one has taken over.
-  const bool is_active = status.active && !(status.is_unconfirmed && status.listening_time == 0ns);
+  const bool may_be_replaced =
+      status.manager_count != 1 && status.is_unconfirmed && status.listening_time == 0ns;
+  const bool is_active = status.active && !may_be_replaced;
   metrics.add_family("manager_active", "1 on the active manager.").add_value(is_active);
   metrics.add_family("manager_epoch", "Increases at each failover.").add_value(status.epoch);
   metrics.add_family("build_info", "1, with the version and commit of this manager.")

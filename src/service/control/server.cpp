@@ -72,6 +72,33 @@ NodeDetail parse_node_detail(const std::string& text) {
   throw InputError(fmt::format("nodes={} is not one of none, map, all", text));
 }
 
+/// The commands that load a library, or that delete without a receipt, are the admin's.
+TokenRole get_required_role(const Command& command) {
+  switch (command.kind) {
+    case Command::kStart:
+    case Command::kPause:
+    case Command::kResume:
+    case Command::kStop:
+    case Command::kMask:
+    case Command::kUnmask:
+    case Command::kDrain:
+    case Command::kUndrain:
+    case Command::kResync:
+    case Command::kPrescale:
+    case Command::kRestart:
+    case Command::kCancelRestart:
+      return TokenRole::kShift;
+    case Command::kPrune:
+    case Command::kPruneBlocks:
+    case Command::kRetireRun:
+    case Command::kAddDestination:
+    case Command::kRecordTransfer:
+      return command.force ? TokenRole::kAdmin : TokenRole::kTransfer;
+    default:
+      return TokenRole::kAdmin;
+  }
+}
+
 /// Returns why the health of the nodes speaks against `command`, or an empty string.
 std::string find_refusal_reason(const Command& command, const ClusterStatus& status) {
   if (command.kind == Command::kStart && !is_run_in_progress(status)) {
@@ -113,6 +140,8 @@ class ControlServer::Implementation {
                 bind_archive_handler(&Implementation::serve_run_summary));
     server_.Get(R"(/v1/runs/(\d{1,30})/latency)",
                 bind_archive_handler(&Implementation::serve_run_latency));
+    server_.Get(R"(/v1/runs/(\d{1,30})/histograms)",
+                bind_archive_handler(&Implementation::serve_run_histograms));
     for (const char* path : kShiftQueryPaths) {
       server_.Get(path, bind_archive_handler(&Implementation::serve_shift_query));
     }
@@ -233,6 +262,13 @@ class ControlServer::Implementation {
                                               get_status_for_run(run, request, response), run));
   }
 
+  void serve_run_histograms(const Request& request, Response& response) const {
+    const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
+    set_json_body(response,
+                  query_run_histograms(*members_.load(), get_status_for_run(run, request, response),
+                                       run, request.params));
+  }
+
   void serve_shift_query(const Request& request, Response& response) const {
     ClusterStatus status =
         get_status_for_run(parse_optional_integer(request, "first_run"), request, response);
@@ -297,6 +333,7 @@ class ControlServer::Implementation {
       throw HttpError(415, "Content-Type must be application/json");
     }
     Command command = decode_request(request, response);
+    server_.require_role(request, get_required_role(command), describe_command(command));
     command.epoch = parse_optional_integer(request, "epoch");
     command.unix_time_ns = get_unix_time().count();
     const Time request_time = get_monotonic_time();

@@ -36,7 +36,8 @@ json encode_sample(const ActivitySample& sample) {
           {"dead_time_reason", cause ? json(cause->get_reason_name()) : json()},
           {"slot_utilization", sample.slot_utilization},
           {"mean_latency_s", to_seconds(sample.mean_latency)},
-          {"max_latency_s", to_seconds(sample.max_latency)}};
+          {"max_latency_s", to_seconds(sample.max_latency)},
+          {"overhead_p999_s", to_seconds(sample.overhead)}};
 }
 
 template <class Element, class Function>
@@ -74,6 +75,13 @@ json create_node_map(const ClusterStatus& status) {
   const auto get_percent = [](const auto& readout) {
     return std::lround(get_occupancy(readout) * 100);
   };
+  const auto get_pool = [](const FilterReport& filter) {
+    return filter.status.pool ? json(*filter.status.pool) : json();
+  };
+  const auto is_building = [](const auto& filter) { return filter.is_building; };
+  const auto is_dispatching = [](const FilterReport& filter) {
+    return is_reporting(filter) && filter.status.is_dispatching;
+  };
   return {{"readout_state", encode_each(status.readouts, get_state)},
           {"readout_detailed_state", encode_each(status.readouts, get_detail)},
           {"readout_lag_ms", encode_each(status.readouts, get_lag_ms)},
@@ -82,7 +90,43 @@ json create_node_map(const ClusterStatus& status) {
           {"filter_detailed_state", encode_each(status.filters, get_detail)},
           {"filter_assigned_events",
            encode_each(status.filters, std::mem_fn(&FilterReport::assigned_events))},
+          {"filter_decided_events",
+           encode_each(status.filters, std::mem_fn(&FilterReport::decided_events))},
+          {"filter_pool", encode_each(status.filters, get_pool)},
+          {"building_filters", find_nodes_if(status.filters, is_building)},
+          {"dispatching_filters", find_nodes_if(status.filters, is_dispatching)},
           {"storage_state", encode_each(status.storage_nodes, get_state)}};
+}
+
+json encode_load(NodeId node, const NodeLoad& load) {
+  return {{"node", format_node_id(node)},
+          {"thread_busy_percent", load.busy_percent},
+          {"link_percent", load.link_percent}};
+}
+
+/// Appends the reporting nodes of `role` whose thread or link has the highest load.
+template <class Report>
+void append_busiest_nodes(Role role, const std::vector<Report>& reports, json& nodes) {
+  constexpr size_t kMaxNodeCount = 3;
+  IndexList indices =
+      find_nodes_if(reports, [](const Report& report) { return is_reporting(report); });
+  std::ranges::stable_sort(indices, std::greater(), [&](uint16_t index) {
+    const NodeLoad& load = reports[index].status.counters.load;
+    return std::max(load.busy_percent, load.link_percent);
+  });
+  indices.resize(std::min(indices.size(), kMaxNodeCount));
+  for (const uint16_t index : indices)
+    nodes.push_back(encode_load({role, index}, reports[index].status.counters.load));
+}
+
+json list_busiest_nodes(const ClusterStatus& status) {
+  json nodes =
+      json::array({encode_load({Role::kManager, status.active_manager}, status.counters.load)});
+  append_busiest_nodes(Role::kTrigger, std::vector{status.trigger}, nodes);
+  append_busiest_nodes(Role::kReadout, status.readouts, nodes);
+  append_busiest_nodes(Role::kFilter, status.filters, nodes);
+  append_busiest_nodes(Role::kStorage, status.storage_nodes, nodes);
+  return nodes;
 }
 
 json derive_members(const ClusterStatus& status, const RecentActivity& activity) {
@@ -100,6 +144,7 @@ json derive_members(const ClusterStatus& status, const RecentActivity& activity)
           {"recent", activity.sample ? encode_sample(*activity.sample) : json()},
           {"diagnosis", encode_finding(diagnose_cluster(status, activity, alarms))},
           {"alarms", encode_each(alarms, encode_finding)},
+          {"busiest_nodes", list_busiest_nodes(status)},
           {"node_counts",
            {{"readouts", count_states(status.readouts)},
             {"filters", count_states(status.filters)},
@@ -145,10 +190,14 @@ json create_paths_document(const ClusterStatus& status, const RecentActivity& ac
          {"prescale", path.prescale},
          {"fired", path.fired},
          {"kept", path.kept},
+         {"cpu_seconds", path.cpu_seconds ? json(*path.cpu_seconds) : json()},
          {"fired_rate_hz", has_rates ? json(activity.paths[index].fired_rate_hz) : json()},
          {"kept_rate_hz", has_rates ? json(activity.paths[index].kept_rate_hz) : json()}});
   }
-  return {{"run", status.run}, {"paths", std::move(paths)}};
+  return {{"run", status.run},
+          {"luminosity_blocks", status.luminosity_block_count},
+          {"histogram_events", status.histogram_events ? json(*status.histogram_events) : json()},
+          {"paths", std::move(paths)}};
 }
 
 json create_commands_document() {

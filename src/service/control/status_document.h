@@ -1,4 +1,4 @@
-// The bodies of the routes that describe the present; see docs/api.md.
+// The bodies of the routes that describe the present; see docs/reference/api.md.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

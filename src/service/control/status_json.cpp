@@ -50,6 +50,21 @@ void visit_members(Of<RefusedPeer> auto& peer, auto& visit) {
   visit("reason", peer.reason);
 }
 
+void visit_members(Of<BuildReport> auto& report, auto& visit) {
+  visit("name", report.build.name);
+  visit("oldest_version", report.build.oldest_version);
+  visit("newest_version", report.build.newest_version);
+  visit("nodes", report.nodes);
+}
+
+void visit_members(Of<RestartProgress> auto& restart, auto& visit) {
+  visit("id", restart.id);
+  visit("remaining_nodes", restart.remaining_nodes);
+  visit("current_nodes", restart.current_nodes);
+  visit("wait_reason", restart.wait_reason);
+  visit("error", restart.error);
+}
+
 void visit_report_members(auto& report, auto& visit) {
   visit("connected", report.connected);
   visit("age_s", report.age);
@@ -106,6 +121,11 @@ void visit_members(Of<FilterReport> auto& filter, auto& visit) {
   visit("worker_bytes", filter.status.worker_bytes);
   visit("lost_workers", filter.status.lost_worker_count);
   visit("slots", filter.status.slot_count);
+  visit("pool", filter.status.pool);
+  visit("building", filter.is_building);
+  visit("dispatching", filter.status.is_dispatching);
+  visit("lending", filter.status.may_lend);
+  visit("guest_events", filter.status.guest_count);
   visit("selection_stalled", filter.status.is_selection_stalled);
   visit("byte_credits", filter.status.byte_credits);
   visit("blocked_on", filter.status.blocked_on);
@@ -166,10 +186,13 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("state", status.state);
   visit("first_event", status.first_event);
   visit("decided_below", status.decided_below);
+  visit("playback_run", status.playback_run);
   visit("luminosity_blocks", status.luminosity_block_count);
   visit("accepted", status.counts.accepted);
   visit("rejected", status.counts.rejected);
   visit("incomplete", status.counts.incomplete);
+  visit("reduced", status.counts.reduced);
+  visit("reduced_bytes", status.counts.reduced_bytes);
   visit("reassigned", status.counts.reassigned);
   visit("payload_bytes", status.counts.payload_bytes);
   visit("triggered", status.triggered);
@@ -188,6 +211,10 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("oldest_event_age_s", status.oldest_event_age);
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);
+  visit("overhead_p50_s", status.overhead[0]);
+  visit("overhead_p99_s", status.overhead[1]);
+  visit("overhead_p999_s", status.overhead[2]);
+  visit("overhead_max_s", status.overhead[3]);
   visit("commit_age_s", status.commit_age);
   visit("epoch_age_s", status.epoch_age);
   visit("masked_rejected", status.masked_rejected_count);
@@ -207,6 +234,9 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("absent_disks", status.absent_disks);
   visit("menu", status.menu);
   visit("transfer", status.transfer);
+  visit("cluster_version", status.cluster_version);
+  visit("builds", status.builds);
+  visit("restart", status.restart);
   visit("ready", status.ready);
   visit("start_obstacles", status.unmet_start_conditions);
   visit("settled", status.settled);
@@ -294,7 +324,10 @@ void decode_value(const json& source, T& value) {
   } else if constexpr (Sequence<T>) {
     for (const json& element : source) decode_value(element, value.emplace_back());
   } else {
-    auto read_member = [&](const char* key, auto& member) { decode_value(source.at(key), member); };
+    // During an upgrade, the manager may be of the previous release, which lacks a member.
+    auto read_member = [&](const char* key, auto& member) {
+      if (source.contains(key)) decode_value(source[key], member);
+    };
     visit_members(value, read_member);
   }
 }

@@ -43,7 +43,7 @@ std::string_view get_detailed_state(const ReadoutReport& readout) {
 std::string_view get_detailed_state(const FilterReport& filter) {
   if (filter.retired || !filter.draining) return get_node_state(filter);
   if (!is_reporting(filter)) return "drained_unreachable";
-  return filter.assigned_events > 0 ? "draining" : "drained";
+  return filter.assigned_events > 0 || filter.status.may_lend ? "draining" : "drained";
 }
 
 Duration get_lag(const ReadoutReport& readout) {

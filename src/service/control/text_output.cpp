@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "ledger/event_timings.h"
 #include "offline/query/recorded_fraction_text.h"
 
 namespace talvik {
@@ -92,6 +93,14 @@ std::string format_provisional_row(const json& status) {
                       status.value("provisional_vetoed", uint64_t{0})));
 }
 
+std::string format_reduced_row(const json& status) {
+  const uint64_t count = status.at("reduced");
+  if (count == 0) return {};
+  return format_row("reduced",
+                    fmt::format("{} of the rejected events have a record, of {} bytes on average",
+                                count, status.at("reduced_bytes").get<uint64_t>() / count));
+}
+
 std::string format_run_rows(const json& status) {
   const auto get = [&](const char* key) { return get_text(status.at(key)); };
   return format_row("run",
@@ -101,6 +110,7 @@ std::string format_run_rows(const json& status) {
                                           "incomplete + {} in flight",
                                           get("triggered"), get("accepted"), get("rejected"),
                                           get("incomplete"), get("in_flight"))) +
+         format_reduced_row(status) +
          format_row("dead time", fmt::format("{:.3f}%, {} triggers vetoed",
                                              status.at("dead_time_fraction").get<double>() * 100,
                                              get("vetoed"))) +
@@ -113,8 +123,9 @@ std::string format_recent_rows(const json& sample) {
                                         get("trigger_rate_hz"), get("accept_rate_hz"),
                                         get("built_bytes_per_s") / 1e9)) +
          format_row("latency",
-                    fmt::format("{:.0f} ms mean, {:.0f} ms max", get("mean_latency_s") * 1e3,
-                                get("max_latency_s") * 1e3));
+                    fmt::format("{:.0f} ms mean, {:.0f} ms max; overhead {:.0f} ms at p99.9",
+                                get("mean_latency_s") * 1e3, get("max_latency_s") * 1e3,
+                                get("overhead_p999_s") * 1e3));
 }
 
 /// Returns an empty string if `object` has no elements at `key`.
@@ -126,6 +137,30 @@ std::string format_list_row(const char* label, const json& object, const char* k
     texts.push_back(format_element(element));
   }
   return texts.empty() ? "" : format_row(label, fmt::to_string(fmt::join(texts, ", ")));
+}
+
+/// Shows the builds only while an upgrade is not finalized, or if they differ.
+std::string format_upgrade_rows(const json& status) {
+  const json& builds = status.at("builds");
+  const json& version = status.at("cluster_version");
+  std::string text;
+  for (const json& build : builds) {
+    if (builds.size() == 1 && build.at("newest_version") == version) break;
+    text += format_row("build",
+                       fmt::format("{}, cluster version {}: {}", escape_text(build.at("name")),
+                                   build["newest_version"].dump(), get_text(build.at("nodes"))));
+  }
+  if (std::ranges::any_of(builds,
+                          [&](const json& build) { return build["newest_version"] > version; }))
+    text += format_row("upgrade", "not finalized; data has cluster version " + version.dump());
+  const json& restart = status.at("restart");
+  const std::string nodes = restart.at("remaining_nodes");
+  if (nodes.empty()) return text;
+  return text + format_row("restart", restart.at("error") == ""
+                                          ? fmt::format("of {}; waiting for {}", nodes,
+                                                        escape_text(restart.at("wait_reason")))
+                                          : fmt::format("has ended before {}: {}", nodes,
+                                                        escape_text(restart["error"])));
 }
 
 }  // namespace
@@ -150,6 +185,7 @@ std::string format_status_text(const std::string& document) {
          format_excluded_rows(status.at("excluded_nodes")) +
          format_row("version", fmt::format("{}, commit {}", get_text(status.at("version")),
                                            get_text(status.at("commit")))) +
+         format_upgrade_rows(status) +
          format_row("manager",
                     fmt::format("manager:{}, epoch {}", manager, status.at("epoch").dump())) +
          format_row("console", get_text(status.at("managers").at(manager)) + "/");
@@ -166,6 +202,15 @@ std::string format_event_text(const std::string& document) {
                                                 event["trigger_time_s"].get<double>(),
                                                 event["luminosity_block"].dump()));
     text += format_row("latency", fmt::format("{:.1f} ms", event["latency_s"].get<double>() * 1e3));
+  }
+  if (event.contains("stages_s")) {
+    std::vector<std::string> stages;
+    stages.reserve(kLatencyStageNames.size());
+    for (const std::string_view name : kLatencyStageNames)
+      stages.push_back(
+          fmt::format("{} {:.1f}", name, event["stages_s"].value(std::string(name), 0.0) * 1e3));
+    text += format_row("stages", fmt::format("{} ms", fmt::join(stages, ", ")));
+    text += format_row("last source", "readout:" + event.at("last_source").dump());
   }
   if (event.contains("filter")) text += format_row("built by", "filter:" + event["filter"].dump());
   if (event.value("pruned", false))
@@ -191,6 +236,7 @@ std::string format_runs_text(const json& runs) {
     if (run.at("pruned")) state = "pruned";
     if (run.at("retired")) state = "retired";
     std::string attribution = format_attribution(run.at("user"), run.at("comment"));
+    if (run.value("playback", false)) attribution.insert(0, "(playback) ");
     if (!get_text(run.at("stop_comment")).empty()) {
       attribution += "; stopped by " + format_attribution(run.at("stop_user"), run["stop_comment"]);
     }

@@ -12,6 +12,7 @@
 #include "offline/query/queries.h"
 #include "offline/query/recorded_luminosity_blocks.h"
 #include "offline/query/statistics.h"
+#include "offline/reader/histograms/histogram_query.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
 #include "offline/scan/local_scanner.h"
@@ -69,6 +70,28 @@ LuminosityBlockSelection get_block_selection(const Request& request) {
           std::min(get_parameter(request, "max_paths", UINT64_MAX), kMaxBlockPathCount)};
 }
 
+EventInterval get_blocks(const Request& request) {
+  return {get_parameter(request, "first_block"), get_parameter(request, "end_block")};
+}
+
+HistogramQuery get_histogram_query(const Request& request) {
+  HistogramQuery query{get_run(request)};
+  for (const auto& [name, value] : request.params) {
+    if (name == "first_block") {
+      query.first_block = parse_parameter<uint32_t>(value, name);
+    } else if (name == "end_block") {
+      query.end_block = parse_parameter<uint32_t>(value, name);
+    } else if (name == "limit") {
+      query.limit = parse_parameter<uint32_t>(value, name);
+    } else if (name == "name") {
+      query.pattern = value;
+    } else if (name != "min_sequence" && name != "nodes") {
+      throw InputError(fmt::format("{} is not one of first_block, end_block, name, limit", name));
+    }
+  }
+  return query;
+}
+
 void set_binary_body(Response& response, const std::optional<Bytes>& body) {
   if (!body) {
     response.status = kNoContentStatus;
@@ -90,7 +113,10 @@ Bytes run_at_low_priority(const std::function<Bytes()>& scan) {
 
 void check_not_retired(const Ledger& ledger, RunNumber run) {
   if (run > 0 && ledger.is_retired(run)) {
-    throw HttpError(410, fmt::format("run={} is retired: read its transferred files", run));
+    throw HttpError(
+        410, fmt::format("run={0} is retired: read its transferred files, as with `talvik outcomes "
+                         "DESTINATION --run {0}` or `talvik dump DESTINATION --run {0}`",
+                         run));
   }
 }
 
@@ -110,6 +136,7 @@ class DataServer::Implementation {
   Implementation(const Config& config, NodeId node, SampleBuffer* samples, bool awaits_disk_result)
       : label_path_(config.nodes.at(node).data_directory / kDiskLabelName),
         had_label_(has_label()),
+        members_(std::make_shared<const Config>(config)),
         awaits_disk_result_(awaits_disk_result),
         files_(open_node_directory(config.nodes.at(node).data_directory, node.role)),
         scanner_(files_, {files_}, count_usable_cpus()),
@@ -124,6 +151,7 @@ class DataServer::Implementation {
       latency_scanner_.emplace(open_cluster_source(config));
       trigger_files_ = open_cluster_source(config).trigger;
       add_query_routes();
+      add_histogram_routes(node.index);
       indexer_ = start_periodic_task("indexing the last run", kIndexInterval,
                                      [this] { index_last_run(); });
       copier_.emplace(config, node, std::bind_front(&Implementation::visit_run_index, this));
@@ -139,7 +167,10 @@ class DataServer::Implementation {
   }
 
   TriggerCopyProgress get_copy_progress() const { return copier_->get_copy_progress(); }
-  void set_members(const Config& config) { copier_->set_members(config); }
+  void set_members(const Config& config) {
+    copier_->set_members(config);
+    members_ = std::make_shared<const Config>(config);
+  }
 
   void set_disk_refusal(const std::string& refusal) {
     const std::lock_guard lock(refusal_mutex_);
@@ -383,6 +414,35 @@ class DataServer::Implementation {
     }
   }
 
+  void add_histogram_routes(uint16_t own_index) {
+    add_binary_route(R"(/v1/files/runs/(\d+)/histograms)", [this](const Request& request) {
+      return encode(files_->list_histograms(get_run(request), get_blocks(request)));
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/histogram-sum)", [this](const Request& request) {
+      return encode(files_->sum_histograms(get_run(request), get_blocks(request),
+                                           request.get_param_value("name")));
+    });
+    add_ledger_query(R"(/v1/runs/(\d+)/histograms)",
+                     std::bind_front(&Implementation::query_cluster_histograms, this, own_index));
+  }
+
+  /// The parameter `nodes` lists the storage nodes that can be expected to answer.
+  json query_cluster_histograms(uint16_t own_index, const Request& request, const Ledger& ledger) {
+    const HistogramQuery query = get_histogram_query(request);
+    check_not_retired(ledger, query.run);
+    auto lock = lock_index_reader();
+    const HistogramBlocks blocks(index_reader_.load_index(ledger, query.run));
+    lock.unlock();
+    const DataSource cluster = open_cluster_source(*members_.load());
+    std::vector<NodeFilesPointer> nodes;
+    for (const uint64_t index : get_list_parameter(request, "nodes")) {
+      if (index != own_index && index < cluster.storage_nodes.size())
+        nodes.push_back(cluster.storage_nodes.at(index));
+    }
+    nodes.push_back(files_);  // The last of equal copies is read.
+    return query_histograms(nodes, blocks, query);
+  }
+
   RunIndex read_run_index(const Ledger& ledger, RunNumber run) {
     const auto lock = lock_index_reader();
     return index_reader_.read_index(ledger, run);
@@ -397,11 +457,14 @@ class DataServer::Implementation {
       const RunIndex& index = index_reader_.load_index(ledger, run);
       const TriggerIndex triggers = create_trigger_index(ledger, index);
       json lost_trigger = query_lost_trigger(index, event);
+      // Until the block closes, a restarted trigger can still commit another file for it.
+      const bool is_final =
+          index.state == RunState::kStopped || !lost_trigger["luminosity_block"].is_null();
       lock.unlock();
       try {
         return query_trigger({Dataset{is_last_attempt ? trigger_files_ : files_}, triggers}, event);
       } catch (const InputError&) {
-        if (!is_last_attempt) throw;
+        if (!is_last_attempt || !is_final) throw;
         return lost_trigger;
       }
     });
@@ -473,6 +536,7 @@ class DataServer::Implementation {
 
   std::filesystem::path label_path_;
   bool had_label_;
+  std::atomic<std::shared_ptr<const Config>> members_;
   std::atomic<bool> awaits_disk_result_;
   mutable std::mutex refusal_mutex_;
   std::string disk_refusal_;  ///< Guarded by `refusal_mutex_`.

@@ -8,9 +8,9 @@
 
 namespace talvik {
 
-/// Serves the read-only HTTP routes of docs/data-access.md on the `http_port` of a trigger or
-/// storage node. It runs on its own threads, which sleep while idle. On a storage node it also
-/// keeps the copy of the trigger record.
+/// Serves the read-only HTTP routes of docs/reference/data-access.md on the `http_port` of a
+/// trigger or storage node. It runs on its own threads, which sleep while idle. On a storage node
+/// it also keeps the copy of the trigger record.
 class DataServer {
  public:
   /// Throws InputError if the port cannot be bound. It also serves `samples`, if not null, which

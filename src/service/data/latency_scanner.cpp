@@ -53,11 +53,12 @@ json LatencyScanner::scan_run(const Ledger& ledger, RunNumber run) {
     scanned_count_ += outcome.event_count;
   }
   errors.throw_first_error();
+  statistics.add_overhead(outcomes.get_overhead());
   statistics.finish_run();
   const json totals = statistics.get_statistics().format_json();
   json result = {{"run", run}, {"complete", true}, {"scanned_events", scanned_count_.load()}};
-  for (const char* name :
-       {"latency_ms", "accepted_latency_ms", "late", "latency_limit_ms", "unknown_latency"}) {
+  for (const char* name : {"latency_ms", "accepted_latency_ms", "overhead_ms", "late",
+                           "latency_limit_ms", "unknown_latency"}) {
     result[name] = totals.at(name);
   }
   return result;

@@ -1,4 +1,5 @@
-// The list of runs, the history of a shift and the good luminosity blocks; see docs/api.md.
+// The list of runs, the history of a shift and the good luminosity blocks; see
+// docs/reference/api.md.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/posix_file_system.h"
 #include "base/system.h"
+#include "format/histogram_file.h"
 #include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/data_source.h"
 
@@ -54,8 +55,8 @@ void TriggerRecordCopier::update_copies() {
   }
   try {
     if (files_->count_ledger_files() == 0) return;
-    const Ledger ledger(std::vector{files_});
-    const LedgerSummary& summary = ledger.get_summary();
+    const Ledger ledger(std::vector{files_}, &summary_);
+    const LedgerSummary& summary = summary_ = ledger.get_summary();
     reopen_tasks(summary);
     finish_search(summary);
     update_runs(ledger);
@@ -305,12 +306,14 @@ void TriggerRecordCopier::log_failure(RunNumber run, const std::runtime_error& e
 void TriggerRecordCopier::remove_retired_runs(RunNumber last_retired_run) {
   if (last_retired_run <= last_removed_run_) return;
   const std::lock_guard lock(disk_mutex_);
-  for (const std::string& name : disk_->list_directory(kTriggerCopyDirectory)) {
-    if (parse_run_directory_name(name).value_or(UINT32_MAX) > last_retired_run) continue;
-    const std::string directory = fmt::format("{}/{}", kTriggerCopyDirectory, name);
-    for (const std::string& file : disk_->list_directory(directory))
-      disk_->remove_file(fmt::format("{}/{}", directory, file));
-    disk_->remove_file(directory);
+  for (const char* parent : {kTriggerCopyDirectory, kHistogramDirectory}) {
+    for (const std::string& name : disk_->list_directory(parent)) {
+      if (parse_run_directory_name(name).value_or(UINT32_MAX) > last_retired_run) continue;
+      const std::string directory = fmt::format("{}/{}", parent, name);
+      for (const std::string& file : disk_->list_directory(directory))
+        disk_->remove_file(fmt::format("{}/{}", directory, file));
+      disk_->remove_file(directory);
+    }
   }
   last_removed_run_ = last_retired_run;
 }

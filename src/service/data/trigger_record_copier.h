@@ -86,6 +86,7 @@ class TriggerRecordCopier {
   std::unique_ptr<FileSystem> disk_;
   std::stop_source stop_source_;
   NodeFilesPointer trigger_;
+  LedgerSummary summary_;  // Of the last pass.
   std::map<RunNumber, Run> runs_;
   std::map<FilePosition, Task> tasks_;
   RunNumber first_unread_run_ = 1;  // In the current pass, no earlier run lacks its index.

@@ -97,6 +97,8 @@ nlohmann::json FaultInjector::format_records() const {
              {"end_s", to_seconds(record.start_time + length)},
              {"start_unix_s", to_seconds(record.start_unix_time)},
              {"end_unix_s", to_seconds(record.start_unix_time + length)}};
+    if (record.fault.action <= FaultAction::kRestart)
+      fault["keeps_data"] = record.fault.disk == DiskState::kIntact;
     if (!record.targets.peers.empty()) fault["peers"] = format_node_ids(record.targets.peers);
   }
   return faults;
@@ -144,8 +146,9 @@ void FaultInjector::begin_fault(const FaultConfig& fault, FaultTargets targets, 
     record.testbed_handle = testbed_.begin_fault(fault, record.targets.nodes, record.targets.peers);
   }
   for (const NodeId node : record.targets.nodes) begin_node_fault(fault, node);
-  const bool is_instant =
-      fault.action == FaultAction::kRestart || fault.action == FaultAction::kJoin;
+  const bool is_instant = fault.action == FaultAction::kRestart ||
+                          fault.action == FaultAction::kTerminate ||
+                          fault.action == FaultAction::kJoin;
   const Time default_end_time = is_instant ? now : kNever;
   scheduled_ends_.emplace(fault.length ? now + *fault.length : default_end_time,
                           records_.size() - 1);
@@ -169,6 +172,8 @@ void FaultInjector::begin_node_fault(const FaultConfig& fault, NodeId node) {
       ++down_counts_[node];
       if (fault.disk != DiskState::kIntact) next_disks_[node] = fault.disk;
       return cluster_.kill_node(node);
+    case FaultAction::kTerminate:
+      return cluster_.get_processes().signal_node(node, SIGTERM);
     case FaultAction::kPause:
       ++pause_counts_[node];
       return cluster_.get_processes().signal_node(node, SIGSTOP);
@@ -202,7 +207,9 @@ void FaultInjector::end_node_fault(const FaultConfig& fault, NodeId node) {
 
 void FaultInjector::start_node(NodeId node) {
   cluster_.request_start(node, [this, node] {
-    if (const auto disk = next_disks_.extract(node)) disk_images_.replace_disk(node, disk.mapped());
+    const auto disk = next_disks_.extract(node);
+    if (disk) disk_images_.replace_disk(node, disk.mapped());
+    if (disk && node.role == Role::kReadout) cluster_.get_processes().discard_buffer(node);
   });
 }
 

@@ -67,6 +67,9 @@ bool needs_cluster_state(const FaultConfig& fault) {
 std::optional<FaultTargets> resolve_fault_targets(const Config& config, const FaultConfig& fault) {
   FaultTargets targets;
   if (!append_selected_nodes(config, fault.target, targets.nodes)) return std::nullopt;
+  const bool affects_fragments =
+      fault.action == FaultAction::kDelayFragments || fault.action >= FaultAction::kDropFragments;
+  if (!affects_fragments) targets.nodes = list_process_nodes(config, targets.nodes);
   for (const NodeSelector& peer : fault.peers) {
     if (!append_selected_nodes(config, peer, targets.peers)) return std::nullopt;
   }
@@ -84,7 +87,7 @@ std::set<NodeId> find_joining_nodes(const Config& config) {
     const bool leaves = fault.action == FaultAction::kKill || fault.action == FaultAction::kDrain;
     const bool joins = fault.action == FaultAction::kJoin && !is_dynamic(fault.target) &&
                        fault.target.kind != Kind::kAny;
-    for (const NodeId node : select_nodes(config, fault.target)) {
+    for (const NodeId node : list_process_nodes(config, select_nodes(config, fault.target))) {
       if (leaves) leaving.insert(node);
       if (joins && !leaving.contains(node)) joining.insert(node);
     }

@@ -26,7 +26,7 @@ bool is_preload_action(FaultAction action) {
 
 /// Returns the nodes that any occurrence of `fault` can affect.
 std::vector<NodeId> list_possible_targets(const Config& config, const FaultConfig& fault) {
-  std::vector<NodeId> nodes = select_nodes(config, fault.target);
+  std::vector<NodeId> nodes = list_process_nodes(config, select_nodes(config, fault.target));
   const auto is_exempt = [&](NodeId node) {
     return fault.action == FaultAction::kDelayResponses ? node.role != Role::kReadout
                                                         : node.role == Role::kEtcd;
@@ -41,6 +41,15 @@ std::vector<NodeId> list_possible_targets(const Config& config, const FaultConfi
             : "etcd makes system calls without the C library; use pause, throttle or partition"));
   }
   return nodes;
+}
+
+/// Returns `nodes`, and the other sources of their processes.
+std::set<NodeId> add_hosted_nodes(const Config& config, const std::vector<NodeId>& nodes) {
+  std::set<NodeId> result;
+  for (const NodeId process : list_process_nodes(config, nodes)) {
+    for (const NodeId node : list_hosted_nodes(config, process)) result.insert(node);
+  }
+  return result;
 }
 
 void apply_throttle(const FaultConfig& fault, LinkConditions& conditions) {
@@ -73,7 +82,8 @@ struct Testbed::Parts {
     }
     for (const auto& [node, settings] : config.scenario.nodes) {
       const double speed = settings.speed / top_speeds[node.role];
-      if (speed < 1 && node.role != Role::kEtcd) add_process_faults(node).speed = speed;
+      if (speed < 1 && node.role != Role::kEtcd)
+        add_process_faults(get_process_node(config, node)).speed = speed;
     }
   }
 
@@ -162,12 +172,14 @@ Testbed::FaultHandle Testbed::begin_fault(const FaultConfig& fault,
                                           const std::vector<NodeId>& peers) {
   const FaultHandle handle = parts_->next_handle++;
   if (fault.action == FaultAction::kPartition) {
-    std::set<NodeId> others(peers.begin(), peers.end());
+    const std::set<NodeId> isolated = add_hosted_nodes(parts_->config, targets);
+    std::set<NodeId> others = add_hosted_nodes(parts_->config, peers);
     if (peers.empty()) {
       for (const auto& [node, settings] : parts_->config.nodes) others.insert(node);
     }
-    for (const NodeId node : targets) others.erase(node);
-    parts_->network->add_partition(handle, targets, {others.begin(), others.end()}, fault.one_way);
+    for (const NodeId node : isolated) others.erase(node);
+    parts_->network->add_partition(handle, {isolated.begin(), isolated.end()},
+                                   {others.begin(), others.end()}, fault.one_way);
   }
   parts_->update_targets(parts_->active_faults[handle] = {fault, targets});
   return handle;

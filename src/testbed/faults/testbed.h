@@ -1,5 +1,5 @@
 // The environment that the launcher gives to the nodes: links, partitions, late responses, slow
-// processors, failing disks and stepped clocks. See docs/testbed.md.
+// processors, failing disks and stepped clocks. See docs/internals/testbed.md.
 #pragma once
 
 #include <memory>

@@ -32,7 +32,8 @@ std::set<NodeId> find_nodes_with_own_link(const Config& config) {
     }
   }
   const auto add_nodes = [&](const NodeSelector& selector) {
-    for (const NodeId node : select_nodes(config, selector)) nodes.insert(node);
+    for (const NodeId node : select_nodes(config, selector))
+      nodes.insert(get_process_node(config, node));
   };
   for (const FaultConfig& fault : config.scenario.faults) {
     if (fault.action == FaultAction::kThrottle && !fault.uplink) add_nodes(fault.target);
@@ -68,6 +69,8 @@ void add_hosts(const Config& config, Topology& topology) {
         topology.rack_vertices.empty() ? Topology::kSpine : topology.rack_vertices[settings.rack];
     const bool shares_host = !nodes_with_own_link.contains(node);
     size_t host = shares_host ? shared_hosts[parent] : 0;
+    if (const NodeId process = get_process_node(config, node); process != node)
+      host = topology.node_vertices.at(process);
     if (host == 0) {
       host =
           add_vertex(topology, {.parent = parent, .conditions = get_node_conditions(config, node)});

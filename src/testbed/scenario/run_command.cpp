@@ -20,7 +20,9 @@ struct RunResult {
 
 void refuse_disk_faults(const Config& config, const std::filesystem::path& directory) {
   for (const FaultConfig& fault : config.scenario.faults) {
-    if (fault.disk == DiskState::kIntact) continue;
+    const bool is_readout =
+        fault.target.kind != NodeSelector::Kind::kRack && fault.target.role == Role::kReadout;
+    if (fault.disk == DiskState::kIntact || is_readout) continue;
     throw InputError(
         fmt::format("{} holds the data of earlier runs, which the fault with target=\"{}\" and "
                     "disk=\"{}\" would erase; use a new data directory",

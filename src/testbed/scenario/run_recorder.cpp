@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "deploy/process_usage.h"
 #include "deploy/status_text.h"
 #include "format/time_accounting.h"
 
@@ -29,8 +28,6 @@ template <class T>
 json format_by_role(const std::array<T, kRoleCount>& values) {
   json object;
   for (size_t role = 0; role < kRoleCount; ++role) {
-    // Only this role is optional.
-    if (static_cast<Role>(role) == Role::kAggregator && values[role] == 0) continue;
     object[std::string(get_role_name(static_cast<Role>(role)))] = values[role];
   }
   return object;
@@ -61,7 +58,7 @@ void RunRecorder::record_status(const ClusterStatus& status, Time now) {
   const bool state_changed = samples_.empty() || samples_.back().state != status.state;
   // A leak is largest at the end of a run.
   if (now >= next_memory_time_ || (state_changed && status.state == RunState::kStopped))
-    record_memory(now);
+    record_memory(status, now);
   if (now >= next_sample_time_ || state_changed || status.settled) {
     next_sample_time_ = now + sample_interval_;
     record_sample(status);
@@ -125,12 +122,22 @@ void RunRecorder::record_sample(const ClusterStatus& status) {
   samples_.push_back(sample);
 }
 
-void RunRecorder::record_memory(Time now) {
+// Filters report the memory of their workers, so no sample has to read 13,500 more processes.
+uint64_t RunRecorder::measure_node_bytes(NodeId node, pid_t process_id,
+                                         const ClusterStatus& status) {
+  uint64_t bytes = measure_resident_bytes(process_id);
+  if (node.role == Role::kFilter && node.index < status.filters.size())
+    bytes += status.filters[node.index].status.worker_bytes;
+  if (node.role != Role::kEtcd) return bytes;
+  if (!etcd_tree_ || etcd_tree_->measure_descendant_bytes(process_id) == 0) etcd_tree_.emplace();
+  return bytes + etcd_tree_->measure_descendant_bytes(process_id);
+}
+
+void RunRecorder::record_memory(const ClusterStatus& status, Time now) {
   resident_bytes_ = {};
-  const ProcessTree tree;
   for (const auto& [node, process_id] : processes_.get_process_ids()) {
     const auto role = static_cast<size_t>(node.role);
-    const uint64_t bytes = tree.measure_resident_bytes(process_id);
+    const uint64_t bytes = measure_node_bytes(node, process_id, status);
     resident_bytes_[role] += bytes;
     raise_to(peak_node_resident_bytes_[role], bytes);
     raise_to(peak_resident_bytes_[role], resident_bytes_[role]);

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "deploy/process_table.h"
+#include "deploy/process_usage.h"
 #include "testbed/scenario/farm_recorder.h"
 #include "wire/control.h"
 
@@ -18,7 +19,7 @@ class RunRecorder {
   /// run concurrently with record_status.
   void begin_cpu_interval() { add_cpu_seconds(-1); }
   void end_cpu_interval() { add_cpu_seconds(1); }
-  /// Adds the members that docs/running.md lists. The processes must have been stopped.
+  /// Adds the members that docs/reference/commands.md lists. The processes must have been stopped.
   void add_to_report(nlohmann::json& report) const;
 
  private:
@@ -54,7 +55,8 @@ class RunRecorder {
   void add_cpu_seconds(double sign);
   void record_counters(const ClusterStatus& status);
   void record_sample(const ClusterStatus& status);
-  void record_memory(Time now);
+  uint64_t measure_node_bytes(NodeId node, pid_t process_id, const ClusterStatus& status);
+  void record_memory(const ClusterStatus& status, Time now);
   nlohmann::json format_samples() const;
   nlohmann::json format_counters() const;
   nlohmann::json format_lagging_nodes() const;
@@ -66,6 +68,7 @@ class RunRecorder {
   Duration sample_interval_ = 250ms;
   Time next_sample_time_;
   Time next_memory_time_;
+  std::optional<ProcessTree> etcd_tree_;  // It finds the server under each etcd supervisor.
   RoleBytes resident_bytes_{};
   RoleBytes peak_resident_bytes_{};
   RoleBytes peak_node_resident_bytes_{};

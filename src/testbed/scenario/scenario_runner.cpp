@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/membership.h"
 #include "deploy/status_text.h"
 
 namespace talvik {
@@ -34,7 +35,7 @@ void ScenarioRunner::take_runs() {
 
 void ScenarioRunner::add_to_report(nlohmann::json& report) {
   recorder_.add_to_report(report);
-  report["process_count"] = config_.nodes.size() - config_.retired_nodes.size();
+  report["process_count"] = list_process_nodes(config_, list_nodes(config_)).size();
   report["startup_s"] = to_seconds(driver_.get_startup_time());
   report["link_drops"] = testbed_.count_link_drops();
   report["faults"] = injector_.format_records();

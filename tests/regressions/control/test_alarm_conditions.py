@@ -45,6 +45,7 @@ def test_warn_of_a_disk_that_other_files_have_filled(mounts, cluster):
     disk = cluster.data_directory / "storage-1"
     mounts.mount_tmpfs(disk, 200_000_000)
     mounts.fill_disk(disk, free_bytes=16_000_000)
+    cluster.ignored_alarms = ()
     cluster.up(settings)
     cluster.wait_for_status(lambda status: any(
         alarm["code"] == "disk_filling" and "storage:1" in alarm["message"]

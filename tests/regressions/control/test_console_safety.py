@@ -44,13 +44,16 @@ def test_name_the_run_in_each_dialog_and_disable_all_commands_of_a_stale_page(cl
 
 
 def test_name_a_critical_alarm_in_the_top_line_despite_dead_time(cluster, browser):
-    cluster.up({**ONE_MANAGER, "trigger.duration": None, "readout.buffer_time": "300ms",
+    settings = {**ONE_MANAGER, "trigger.duration": None, "readout.buffer_time": "300ms",
                 "selection.extra_time": "4500us", "selection.extra_time_mode": "sleep",
                 "selection.extra_time_distribution": "fixed", "selection.slots": 1,
-                "storage.scrub_interval": "1s", "storage.segment_max_age": "1s"})
+                "storage.scrub_interval": "1s", "storage.segment_max_age": "1s"}
+    cluster.up(settings)
     take_run(cluster)
+    cluster.down()  # A running node could repair one copy before the other is gone.
     for path in cluster.data_directory.glob("storage-*/events/*/*.tve"):
         path.unlink()
+    cluster.up(settings)
     wait_for_alarm(cluster, "data_loss")
     start_run(cluster)
     open_console(cluster, browser)

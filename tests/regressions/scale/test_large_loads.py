@@ -45,7 +45,8 @@ def test_fail_over_with_millions_of_undecided_events(cluster):
 
 
 def test_drain_a_backlog_with_hundreds_of_masked_sources(cluster):
-    cluster.run({**UNPRIORITIZED, "cluster.readouts": 404, "trigger.rate": "20kHz",
+    cluster.run({**UNPRIORITIZED, "cluster.readouts": 404, "cluster.base_port": None,
+                 "trigger.rate": "20kHz",
                  "trigger.duration": "20s", "trigger.type": [{"id": 4, "fraction": 0.0001}],
                  "manager.block_events": 8192, "manager.source_timeout": None,
                  "fragments.mean_size": "100B", "readout.pin_to_core": False,

@@ -10,7 +10,6 @@ from selection_support import stop_run
 OUTAGE_S = 5
 
 
-@pytest.mark.xfail(strict=False, reason="the trigger records no dead time without a manager")
 @pytest.mark.parametrize("has_hardware", [False, True])
 def test_charge_no_earlier_outage_of_the_manager_to_the_trigger(cluster, detector, has_hardware):
     cluster.up({**(detector.start() if has_hardware else {}), **ONE_MANAGER, **NO_RESTARTS,

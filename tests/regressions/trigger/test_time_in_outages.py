@@ -48,13 +48,19 @@ def test_count_a_pause_during_an_outage_of_the_link_to_the_hardware(network, clu
                 "readout.buffer_time": "1s"})
     start_run(cluster)
     with network.drop_packets(f"udp sport {detector.port}"):
+        earlier_trigger_count = detector.count_rows("trigger")
         with network.drop_packets(f"udp dport {detector.port}"):
             detector.wait_for_rows("veto", 500)
             min_s, max_s = pause_run(cluster, 3)
             time.sleep(0.3)
         time.sleep(0.1)  # The first reading then ends with a few new triggers.
+        # The live time of the outage may lie in the pause, which the hardware has missed.
+        ambiguous_s = (detector.count_rows("trigger") - earlier_trigger_count) / 1000
     cluster.wait_for_events(3000)
-    assert min_s - 0.7 < stop_run(cluster)["paused_time_s"] < max_s + 0.7
+    status = stop_run(cluster)
+    assert min_s - 0.7 < status["paused_time_s"] + ambiguous_s < max_s + 0.7
+    assert ambiguous_s < sum(part["duration_s"] for part in status["dead_times"]
+                             if part["cause"] == "unmeasured")
 
 
 def test_keep_a_pause_whose_records_are_lost(mounts, cluster, detector):

@@ -19,6 +19,9 @@ void read_machine_group(TableReader& table, MachineGroup& group) {
   table.read_duration("min_delay", group.min_delay);
   group.max_delay = group.min_delay;
   table.read_duration("max_delay", group.max_delay, group.min_delay);
+  table.read_number("max_steal", group.max_steal, 0, 0.9);
+  table.read_duration("steal_period", group.steal_period, 1ms);
+  table.read_duration("stall_time", group.stall_time, 100us);
 }
 
 void read_costs(TableReader& table, CostModel& costs) {

@@ -18,6 +18,11 @@ struct MachineGroup {
   /// Each machine draws the one-way delay of its link from this range.
   Duration min_delay{};
   Duration max_delay{};
+  /// Each machine stalls for the share `max_steal` x u^4 of its time, and draws u from [0, 1) anew
+  /// about every `steal_period`. So most machines stall little, and a few much.
+  double max_steal = 0;
+  Duration steal_period = 10s;
+  Duration stall_time = 2ms;  ///< The mean of one stall, which is exponential.
 };
 
 /// Member names are the keys of a model file. A node outside `machines` has a core for each thread,
@@ -28,7 +33,7 @@ struct CostModel {
   Duration receive_time = 3us;  ///< Likewise.
   Duration message_time = 2us;  ///< Of the node's own thread, for each sent or received message.
   Duration manager_message_time = 2us;  ///< Replaces `message_time` in a manager.
-  Duration manager_event_time = 1us;    ///< For each assignment of an event.
+  Duration manager_event_time = 500ns;  ///< For each assignment of an event.
   double send_ns_per_byte = 0.3;
   double receive_ns_per_byte = 0.3;  ///< With the checksum.
   double source_ns_per_byte = 0.3;

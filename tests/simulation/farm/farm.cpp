@@ -28,16 +28,15 @@ Duration get_coalescing_interval(const Config& config, Role role) {
 
 Config load_farm_config(const std::string& path, std::vector<std::string> overrides) {
   overrides.emplace_back(kSeparateAddresses);
-  overrides.emplace_back("cluster.aggregators=0");  // The simulator has no model of them.
   Config config = load_config(path, overrides);
   const BuiltinSelectionConfig& selection = config.scenario.selection;
-  if (!config.selection.plugin.empty() || !config.fragments.plugin.empty() ||
+  if (!config.selection.plugin.empty() || !config.fragments.plugin.empty() || config.playback ||
       !selection.overrides.empty() || !config.scenario.fragments.overrides.empty() ||
       !config.scenario.network.cross_traffic.empty() ||
       selection.throw_fraction + selection.crash_fraction + selection.hang_fraction > 0) {
     throw InputError(path +
-                     ": the simulator has no model of plug-ins, timed overrides, cross traffic or "
-                     "failing selections");
+                     ": the simulator has no model of plug-ins, playback, timed overrides, "
+                     "cross traffic or failing selections");
   }
   return config;
 }
@@ -62,6 +61,8 @@ Farm::Farm(Config config, const FarmOptions& options)
   log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
   for (const auto& [id, node] : config_.nodes) {
     if (id.role == Role::kEtcd) continue;
+    if (get_process_node(config_, id) != id)
+      throw InputError("the farm simulator requires sources_per_process = 1");
     Host& host = *(hosts_[id] = std::make_unique<Host>(simulator_, id, 0ns));
     Machine* machine = machines_.find_machine(id);
     host.process.set_loop_model(
@@ -94,7 +95,7 @@ void Farm::start_node(NodeId node) {
                        [this, &host, node] {
                          return create_farm_disk_queue(context_, host.process,
                                                        host.disk.get_file_system(),
-                                                       extra_sync_times_[node]);
+                                                       disk_timings_[node]);
                        },
                    .hardware = hardware_.get()});
   network_.handle_start(node);
@@ -104,6 +105,7 @@ void Farm::stop_node(NodeId node) {
   Host& host = *hosts_.at(node);
   host.process.stop();
   host.disk_queue.reset();
+  host.buffer = {};  // A stop stands for the loss of the machine.
   network_.handle_stop(node);
 }
 
@@ -247,7 +249,7 @@ Farm::BusyTimes Farm::list_busy_times() {
 
 ordered_json Farm::measure_resources(Duration duration) {
   const double seconds = to_seconds(duration);
-  const double slot_count = static_cast<double>(config_.selection.slots) * config_.cluster.filters;
+  const auto slot_count = static_cast<double>(count_farm_slots(config_));
   const auto [link_name, link_time] = network_.get_fabric().find_busiest_link();
   ordered_json report{
       {"mean_block_events", static_cast<double>(assigned_event_count_) /

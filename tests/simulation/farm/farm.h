@@ -42,7 +42,7 @@ class Farm {
   void submit_command(const Command& command);
   void start_node(NodeId node);
   void stop_node(NodeId node);
-  void add_sync_time(NodeId node, Duration time) { extra_sync_times_[node] += time; }
+  void add_sync_time(NodeId node, Duration time) { disk_timings_[node].extra_sync_time += time; }
 
  private:
   /// The cumulative busy time of each resource, by report member and name.
@@ -65,7 +65,7 @@ class Farm {
   FarmNetwork network_;
   LogModel log_;
   std::unique_ptr<TriggerHardware> hardware_;
-  std::map<NodeId, Duration> extra_sync_times_;
+  std::map<NodeId, DiskTiming> disk_timings_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   MessageCounts message_counts_;
   BusyTimes start_busy_times_;

@@ -94,7 +94,7 @@ class Selection final : public SelectionModel {
  public:
   Selection(const FarmContext& context, Process& process)
       : context_(context),
-        settings_(context.config.selection),
+        settings_(get_filter_selection(context.config, process.get_id().index)),
         workload_(context.config.scenario.selection),
         process_(process),
         machine_(context.machines.find_machine(process.get_id())),
@@ -212,7 +212,7 @@ class Selection final : public SelectionModel {
   }
 
   const FarmContext& context_;
-  const SelectionConfig& settings_;
+  const SelectionConfig settings_;
   const BuiltinSelectionConfig& workload_;
   Process& process_;
   Machine* machine_;
@@ -227,11 +227,11 @@ class Selection final : public SelectionModel {
 class TimedDiskQueue final : public DiskQueue {
  public:
   TimedDiskQueue(const FarmContext& context, Process& process, MemoryFileSystem& file_system,
-                 const Duration& extra_sync_time)
+                 DiskTiming& timing)
       : context_(context),
         process_(process),
         file_system_(file_system),
-        extra_sync_time_(extra_sync_time),
+        timing_(timing),
         jobs_(std::make_shared<ManualDiskQueue>(file_system)) {}
 
   void submit(Job job, Completion completion) override {
@@ -247,10 +247,11 @@ class TimedDiskQueue final : public DiskQueue {
     Simulator& simulator = context_.simulator;
     const CostModel& costs = context_.costs;
     end_time_ = std::max(end_time_, simulator.get_time());
+    const Duration start_time = end_time_;
     file_system_.inject_fault = [&](std::string_view operation, const std::string& /*path*/) {
       if (operation.starts_with("sync")) {
         end_time_ += simulator.draw_duration(costs.sync_time / 2, costs.sync_time * 3 / 2) +
-                     extra_sync_time_;
+                     timing_.extra_sync_time;
       }
       return std::nullopt;
     };
@@ -258,7 +259,11 @@ class TimedDiskQueue final : public DiskQueue {
     jobs_->run_job();
     file_system_.inject_fault = nullptr;
     const double written_bytes = free_bytes - static_cast<double>(file_system_.get_free_bytes());
-    end_time_ += from_seconds(std::max(written_bytes, 0.0) / costs.disk_bytes_per_second);
+    if (written_bytes > 0) {
+      timing_.transfer_end_time = std::max(timing_.transfer_end_time, start_time) +
+                                  from_seconds(written_bytes / costs.disk_bytes_per_second);
+      end_time_ += timing_.transfer_end_time - start_time;
+    }
     process_.post(end_time_ - simulator.get_time(), [jobs = std::weak_ptr(jobs_)](Time now) {
       if (!jobs.expired()) jobs.lock()->run_completion(now);
     });
@@ -267,7 +272,7 @@ class TimedDiskQueue final : public DiskQueue {
   const FarmContext& context_;
   Process& process_;
   MemoryFileSystem& file_system_;
-  const Duration& extra_sync_time_;
+  DiskTiming& timing_;
   std::shared_ptr<ManualDiskQueue> jobs_;
   Duration end_time_{};
 };
@@ -284,8 +289,8 @@ std::unique_ptr<SelectionPool> create_farm_selection(const FarmContext& context,
 
 std::unique_ptr<DiskQueue> create_farm_disk_queue(const FarmContext& context, Process& process,
                                                   MemoryFileSystem& file_system,
-                                                  const Duration& extra_sync_time) {
-  return std::make_unique<TimedDiskQueue>(context, process, file_system, extra_sync_time);
+                                                  DiskTiming& timing) {
+  return std::make_unique<TimedDiskQueue>(context, process, file_system, timing);
 }
 
 }  // namespace talvik::simulation

@@ -23,9 +23,13 @@ struct FarmContext {
 
 std::unique_ptr<FragmentSource> create_farm_source(const FarmContext& context, Process& readout);
 std::unique_ptr<SelectionPool> create_farm_selection(const FarmContext& context, Process& filter);
-/// Each sync takes the present value of `extra_sync_time` longer.
+/// What the queues of one disk share.
+struct DiskTiming {
+  Duration extra_sync_time{};
+  Duration transfer_end_time{};  ///< Of the bytes that have been written so far.
+};
 std::unique_ptr<DiskQueue> create_farm_disk_queue(const FarmContext& context, Process& process,
                                                   MemoryFileSystem& file_system,
-                                                  const Duration& extra_sync_time);
+                                                  DiskTiming& timing);
 
 }  // namespace talvik::simulation

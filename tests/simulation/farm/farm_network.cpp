@@ -271,6 +271,15 @@ class FarmNetwork::Port final : public Transport {
 
   uint64_t get_malformed_frame_count() const override { return 0; }
 
+  std::optional<ListenAddress> get_listen_address() const override {
+    return ListenAddress{0, static_cast<uint16_t>(process.get_generation())};
+  }
+
+  void set_dialed_filters(std::span<const FilterAddress> filters) override {
+    for (const FilterAddress& filter : filters)
+      network_.connect_ports(*this, network_.get_port({Role::kFilter, filter.filter}));
+  }
+
   Duration get_message_cost() const override {
     const CostModel& model = network_.costs_;
     return process.scale_cpu_time((model.send_time + model.receive_time) / 2 +

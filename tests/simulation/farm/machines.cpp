@@ -1,13 +1,41 @@
 #include "simulation/farm/machines.h"
 
+#include <cmath>
+
 namespace talvik::simulation {
 
-Machine::Machine(Simulator& simulator, const MachineGroup& group, size_t index)
+Machine::Machine(Simulator& simulator, const MachineGroup& group, size_t index, uint64_t seed)
     : simulator_(simulator),
       group_(group),
       index_(index),
       delay_(simulator.draw_duration(group.min_delay, group.max_delay)),
-      cores_(simulator, group.cores) {}
+      cores_(simulator, group.cores),
+      random_(combine_seeds(seed, index)) {
+  if (group.max_steal == 0) return;
+  draw_steal();
+  schedule_stall(0ns);
+}
+
+Duration Machine::draw_exponential(Duration mean) {
+  return from_seconds(-to_seconds(mean) * std::log1p(-random_.draw_uniform()));
+}
+
+void Machine::draw_steal() {
+  steal_ = group_.max_steal * std::pow(random_.draw_uniform(), 4);
+  simulator_.schedule(draw_exponential(group_.steal_period), [this] { draw_steal(); });
+}
+
+// Time is cut into intervals, of which the share `steal_` are stalls.
+void Machine::schedule_stall(Duration delay) {
+  simulator_.schedule(delay, [this] {
+    const Duration duration = draw_exponential(group_.stall_time);
+    if (random_.draw_uniform() < steal_) {
+      cores_.stall_cores(duration);
+      tunnel_idle_time_ = std::max(tunnel_idle_time_, simulator_.get_time() + duration);
+    }
+    schedule_stall(duration);
+  });
+}
 
 bool Machine::enter_tunnel(const TunnelPacket& packet, Simulator::Task forward) {
   const Duration duration = (packet.is_continuation ? 0ns : group_.tunnel_packet_time) +
@@ -38,6 +66,7 @@ void Machine::occupy_tunnel(Duration duration) {
 
 void Machine::schedule_tunnel() {
   simulator_.schedule(tunnel_idle_time_ - simulator_.get_time(), [this] {
+    if (tunnel_idle_time_ > simulator_.get_time()) return schedule_tunnel();  // A stall has begun.
     const size_t index = pending_queue_indices_.front();
     pending_queue_indices_.pop_front();
     const auto [duration, forward] = std::move(queues_[index].front());
@@ -58,7 +87,7 @@ MachineSet::MachineSet(Simulator& simulator, const Config& config, const CostMod
     const size_t first_index = machines_.size();
     const size_t count = std::min<size_t>(group.count.value_or(UINT16_MAX), nodes.size());
     while (machines_.size() < first_index + count) {
-      machines_.emplace_back(simulator, group, machines_.size());
+      machines_.emplace_back(simulator, group, machines_.size(), config.scenario.seed);
     }
     for (size_t index = 0; index < nodes.size(); ++index) {
       Machine& machine = machines_[first_index + index * count / nodes.size()];

@@ -11,7 +11,7 @@ namespace talvik::simulation {
 
 class Machine {
  public:
-  Machine(Simulator& simulator, const MachineGroup& group, size_t index);
+  Machine(Simulator& simulator, const MachineGroup& group, size_t index, uint64_t seed);
 
   const MachineGroup& get_group() const { return group_; }
   CorePool& get_cores() { return cores_; }
@@ -33,6 +33,9 @@ class Machine {
  private:
   using PacketQueue = std::list<std::pair<Duration, Simulator::Task>>;
 
+  void draw_steal();
+  void schedule_stall(Duration delay);
+  Duration draw_exponential(Duration mean);
   void occupy_tunnel(Duration duration);
   void schedule_tunnel();
 
@@ -45,6 +48,8 @@ class Machine {
   std::deque<size_t> pending_queue_indices_;
   Duration tunnel_idle_time_{};
   Duration tunnel_time_{};
+  Random random_;  // Its own, so that two builds meet the same stalls.
+  double steal_ = 0;
 };
 
 class MachineSet {

@@ -43,18 +43,22 @@ def test_backlog_drains_behind_fresh_events_with_the_spare_capacity(resource):
     assert report["dead_time_fraction"] < 0.001
     # A tenth of the capacity would take 8 s. Under 0.2 s of events are always in progress.
     assert sum(report["decided_by_second"][11:]) < 1.2 * rate_hz, report["decided_by_second"]
-    late_fraction = compute_late_fraction(report, 4)
-    if resource != "slots" and 0.002 <= late_fraction < 0.35:
-        # The bug hits about a fifth of the seeds, so a miss with four more is a regression.
-        reports = (simulate_faults(rate_hz, 12, [*settings, f"seed={seed}"], fault)
-                   for seed in range(2, 6))
-        assert any(compute_late_fraction(other, 4) < 0.002 for other in reports)
-        pytest.xfail("open bug: a backlog that drains through a full link can delay fresh events")
-    assert late_fraction < 0.002, report["late_by_second"]
+    assert compute_late_fraction(report, 4) < 0.002, report["late_by_second"]
+
+
+@pytest.mark.parametrize("resource", LOADS)
+def test_deep_backlog_drains_with_nine_tenths_of_the_spare_capacity(resource):
+    rate_hz, settings = LOADS[resource]
+    report = simulate_faults(rate_hz, 35, settings, ("kill", "filter", 1, 20),
+                             ("kill", "manager:leader", 24, 1))
+    assert (report["dead_time_fraction"], report["incomplete"]) == (0, 0)
+    assert compute_late_fraction(report, 25) < 0.002, report["late_by_second"]
+    # The count of Poisson triggers in 10 s varies by 1%, which is 4% of the spare capacity.
+    assert sum(report["decided_by_second"][25:35]) > 10 * rate_hz * (1 + 0.86 / 4)
 
 
 def test_full_buffers_return_to_fresh_events_without_further_dead_time():
-    settings = [*SLOW_SELECTION, "fragments.mean_size=2000B"]
+    settings = [*SLOW_SELECTION, "fragments.mean_size=2000B", "readout.outage_time=0s"]
     report = simulate_faults(1100, 14, settings, ("pause", "filter", 2, 3))
     assert 1 < 14 * report["dead_time_fraction"] < 1.5
     assert compute_late_fraction(report, 6) < 0.002, report["late_by_second"]

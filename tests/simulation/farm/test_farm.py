@@ -55,7 +55,8 @@ def test_overloaded_farm_decides_at_its_capacity(run_simulator, bottleneck, chan
     reports = [parse_report(run_simulator(farm, 1.5 * capacity, "--set", f"seed={seed}"))
                for seed in range(1, seed_count + 1)]
     ratios = [report["decided_hz"] / capacity for report in reports]
-    assert statistics.mean(ratios) > 0.85 and max(ratios) < 1.03
+    assert statistics.mean(ratios) > 0.85
+    assert 0.77 < min(ratios) and max(ratios) < 1.03  # 0.77 is 3 standard deviations below 0.87.
     assert all(report["missed"] for report in reports)
 
 

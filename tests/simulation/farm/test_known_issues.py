@@ -1,4 +1,4 @@
-"""Open bugs that the farm simulator shows. Each test is expected to fail."""
+"""Bugs that the farm simulator has shown. The test of an open one is expected to fail."""
 
 import json
 import os
@@ -10,6 +10,8 @@ import pytest
 
 SCENARIOS = Path(__file__).resolve().parents[3] / "scenarios"
 FARMS = SCENARIOS.parent / "bench/farms"
+OVERLOAD_SCENARIO = str(Path(__file__).resolve().with_name("overload.toml"))
+SLOW_SELECTION = ["selection.extra_time=80ms", "selection.extra_time_max=150ms"]
 
 
 def simulate_farm(scenario: str, settings: list[str], *options: str) -> Any:
@@ -18,7 +20,8 @@ def simulate_farm(scenario: str, settings: list[str], *options: str) -> Any:
     return json.loads(subprocess.check_output(command))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="15.1: slow builds are hedged")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a build that only waits for a core is assigned again")
 def test_overload_of_shared_cores_causes_no_second_attempt() -> None:
     report = simulate_farm(
         "thousand.toml",
@@ -28,7 +31,8 @@ def test_overload_of_shared_cores_causes_no_second_attempt() -> None:
     assert report["reassigned_fraction"] < 0.001
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="15.1: the window opens slowly")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the pull window opens too slowly on a long path")
 def test_long_path_with_small_queues_is_in_time_from_the_start() -> None:
     report = simulate_farm(
         "random_loss.toml",
@@ -37,7 +41,6 @@ def test_long_path_with_small_queues_is_in_time_from_the_start() -> None:
     assert report["latency_ms"]["p999"] < 250, report["decided_by_second"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="15.2: recovery takes over 1 s")
 def test_whole_farm_recovers_within_a_second_after_all_managers_return() -> None:
     return_time_s = 4.3
     report = simulate_farm(
@@ -47,7 +50,19 @@ def test_whole_farm_recovers_within_a_second_after_all_managers_return() -> None
     assert max(end_s for _, end_s in report["late_periods"]) - return_time_s <= 1
 
 
-@pytest.mark.xfail(strict=False, reason="15.3: requests queue in the tunnels of the 84 machines")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="new events are late for 1.3 s after the failure; the cause is unknown")
+def test_whole_farm_on_stalling_machines_recovers_within_a_second_of_a_manager_failure() -> None:
+    failure_time_s = 0.3
+    report = simulate_farm(
+        str(FARMS / "scenarios/whole_farm.toml"),
+        ["seed=2", "trigger.duration=2s",
+         f'fault=[{{action="partition", target="manager:leader", at="{failure_time_s}s"}}]'],
+        f"--model={FARMS / 'models/tunnel_steal.toml'}")
+    assert max(end_s for _, end_s in report["late_periods"]) - failure_time_s <= 1
+
+
+@pytest.mark.xfail(strict=False, reason="requests queue in the tunnels of the 84 modelled machines")
 def test_whole_topology_meets_latency_limit_at_its_lowest_measured_rate() -> None:
     # A whole second takes 12 GB, so the first 200 ms get the allowance of a run of 60 s.
     report = simulate_farm(
@@ -58,12 +73,37 @@ def test_whole_topology_meets_latency_limit_at_its_lowest_measured_rate() -> Non
 
 
 @pytest.mark.parametrize("sigma", [0.3, pytest.param(1.0, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="X31: credit assumes the maximum fragment size"))])
+    strict=False, raises=AssertionError, reason="credit assumes the maximum fragment size"))])
 def test_readout_stall_of_500_ms_costs_no_dead_time(sigma: float) -> None:
     report = simulate_farm(
-        str(Path(__file__).resolve().with_name("overload.toml")),
+        OVERLOAD_SCENARIO,
         ["trigger.rate=2kHz", "trigger.duration=3s", "fragments.mean_size=4kB",
          f"fragments.sigma={sigma}",
          'fault=[{action="pause", target="readout:1", at="1s", for="500ms"}]'],
         "--set-model=trigger_hardware=true")
     assert report["dead_time_fraction"] == 0
+
+
+@pytest.mark.parametrize("delay_ms", [1, pytest.param(20, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError,
+    reason="a backlog gets only its minimum share while fresh events are near the limit"))])
+def test_backlog_of_two_seconds_drains_within_six_at_half_load(delay_ms: int) -> None:
+    rate_hz = 700
+    report = simulate_farm(
+        OVERLOAD_SCENARIO,
+        [*SLOW_SELECTION, "cluster.filters=15", f"network.delay={delay_ms}ms",
+         f"trigger.rate={rate_hz}Hz", "trigger.duration=12s",
+         'fault=[{action="pause", target="filter", at="2s", for="2s"}]'],
+        "--set-model=trigger_hardware=true")
+    assert sum(report["decided_by_second"][10:]) < 2.5 * rate_hz, report["decided_by_second"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="a slot pool keeps using a filter that stalls repeatedly")
+def test_slot_pool_meets_latency_limit_although_one_filter_stalls_repeatedly() -> None:
+    report = simulate_farm(
+        OVERLOAD_SCENARIO,
+        [*SLOW_SELECTION, "cluster.filters=80", "cluster.racks=4", "trigger.rate=6kHz",
+         "trigger.duration=5s",
+         'fault=[{action="pause", target="filter:7", at="1s", for="200ms", every="400ms"}]'])
+    assert report["latency_ms"]["p999"] < 250

@@ -9,8 +9,8 @@ bool has_model(const FaultConfig& fault) {
   using enum FaultAction;
   constexpr std::array kActions{kKill,           kRestart,  kPause,    kPartition,
                                 kDelayResponses, kThrottle, kSlowSync, kDrain};
-  return std::ranges::count(kActions, fault.action) > 0 && fault.disk == DiskState::kIntact &&
-         fault.target.role != Role::kEtcd;
+  return std::ranges::count(kActions, fault.action) > 0 && fault.target.role != Role::kEtcd &&
+         (fault.disk == DiskState::kIntact || fault.target.role == Role::kReadout);
 }
 
 std::vector<NodeId> find_targets(Farm& farm, const NodeSelector& selector) {

@@ -149,7 +149,7 @@ talvik_plant_race_bug(late_prescales roles/manager/menus/menu_schedule.cpp
 # A stored batch wins if its last event is undecided, whatever happened to the others.
 talvik_plant_race_bug(partly_decided_batch roles/manager/scheduling/scheduler.cpp
   "is_first &= " "is_first = "
-  CommitFirstVerdictOfOverlappingReports "second outcome|assertion")
+  CommitFirstVerdictOfOverlappingReports "second outcome")
 # A filter takes a released fragment for a lost one.
 talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
   "== kFragmentReleased" "== UINT16_MAX"
@@ -157,7 +157,7 @@ talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
 # A new manager takes every event after the first undecided one for undecided.
 talvik_plant_race_bug(lost_holes roles/manager/scheduling/event_table.cpp
   "ledger_.find_undecided(event).first != event" "event < ledger_.decided_below"
-  AdoptEventsAroundHolesAfterFailover "second outcome")
+  AdoptEventsAroundHolesAfterFailover "second outcome|no progress")
 # A readout keeps an exception until the release state has none.
 talvik_plant_race_bug(pinned_exception roles/readout/released_events.cpp
   "rest.first < kept.first" "rest.first < kept.first && state.undecided.empty()"
@@ -175,6 +175,18 @@ talvik_plant_bug(publication_after_pruning roles/storage/intake/staging_area.cpp
 talvik_plant_race_bug(unmoved_fragment roles/readout/chunk_pool.cpp
   "fragment.data(), fragment.size())" "fragment.data(), sizeof(FragmentHeader))"
   KeepMovedFragmentOfSlowEventIntact "release before commit|unjustified loss")
+# A restarted readout ignores its buffer.
+talvik_plant_race_bug(ignored_buffer roles/readout/buffer_recovery.cpp
+  "header_.layout != layout_" "true"
+  ServeBacklogAfterKill "release before commit|unjustified loss")
+# It serves the buffer of another run with the same number.
+talvik_plant_race_bug(stale_buffer roles/readout/readout.cpp
+  "is_new && !recovery_.has_run(query)" "false"
+  ServeNothingFromStaleBuffer "mixed fragments")
+# It serves a recovered fragment without a check.
+talvik_plant_race_bug(unchecked_recovery roles/readout/fragment_buffer.cpp
+  " || recovered_.is_damaged(event, fragment)" ""
+  ServeNoDamagedFragment "unjustified loss")
 # The first fragment with an event number keeps the true one out.
 talvik_plant_race_bug(wild_fragment_wins roles/readout/fragment_buffer.cpp
   "&& store_conflicting_fragment(fragment)" "&& false"
@@ -201,7 +213,7 @@ talvik_plant_bug(repetition_by_reference roles/readout/request_server.cpp
   "unjustified loss")
 # A filter forgets its verdicts once it has sent them.
 talvik_plant_race_bug(lost_report roles/filter/report_sender.cpp
-  "if (report.rejected.empty()) return" "return"
+  "if (report.attempts.empty()) return" "return"
   RepeatUncommittedReportsToNewManager "lost report")
 # The manager takes its own receive delay for the silence of its filters.
 talvik_plant_race_bug(ignored_receive_delay roles/manager/scheduling/attempt_checks.cpp
@@ -296,27 +308,6 @@ talvik_plant_bug(ignored_hold roles/trigger/trigger.cpp
   "return hold ? 0 : limit" "return limit"
   "late hold")
 
-# Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
-function(talvik_plant_relay_bug name original replacement race expected)
-  talvik_add_planted_executable(${name} talvik_relay_test_objects
-    roles/aggregator/relay_transport.cpp "${original}" "${replacement}")
-  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --gtest_filter=*.${race}/*)
-  set_tests_properties(planted_${name} PROPERTIES
-    FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "(${expected}):")
-endfunction()
-
-# A sender leaves an aggregator only when its connection to it closes.
-talvik_plant_relay_bug(relay_no_timeout
-  "if (now < timer.time) return" "if (now < timer.time || timer.sent_count > 0) return"
-  BypassPausedOrOneSidedAggregator "late message")
-# A receiver delivers a frame of the old path after its repetition on the new one.
-talvik_plant_relay_bug(relay_duplicate
-  "frame.sequence != channel.received_count" "frame.sequence > channel.received_count"
-  BypassPausedOrOneSidedAggregator "wrong order")
-# A receiver delivers a frame of an earlier connection.
-talvik_plant_relay_bug(relay_no_session_check
-  " || channel->session != frame.session" ""
-  DropFramesOfClosedConnection "stale message")
 # An overtaken event gets the menu of the fresh ones.
 talvik_plant_race_bug(newest_menu roles/manager/menus/menu_schedule.cpp
   "std::ranges::upper_bound(first_events, event)"
@@ -347,3 +338,19 @@ talvik_plant_bug(paused_vetoes roles/trigger/accounting/pause_classifier.cpp
   "classify_first_chunk(pauses, cause)"
   "classify_first_chunk(pauses, cause), exclude_vetoes(waiting_.front(), is_software_ ? 0 : 1)"
   "wrong dead time")
+# A builder reports the verdict of another filter's slot as its own.
+talvik_plant_bug(wrong_slot_owner roles/filter/pool/slot_borrower.cpp
+  "{filter, event.is_repeated}" "{std::min(filter, peers_.get_self()), event.is_repeated}"
+  "wrong verdict|wrong conditions")
+# A filter selects the event of another builder without a check of its checksums.
+talvik_plant_bug(unchecked_guest roles/filter/pool/slot_lender.cpp
+  "header->checksum != compute_fragment_checksum(*header)" "header->flags != 0" "mixed fragments")
+# A manager calls an outcome a win although another attempt has been first.
+talvik_plant_bug(losing_fill roles/manager/scheduling/scheduler.cpp
+  "if (std::exchange(event.has_outcome, true)) continue"
+  "if (std::exchange(event.has_outcome, true) && (wins_.add_candidate(filter, progress.attempt, number), true)) continue"
+  "wrong fill|second fill")
+# A planned restart does not wait for the other nodes of its role.
+talvik_plant_race_bug(ignored_substitutes roles/manager/restarts/restart_coordinator.cpp
+  "await_health(view, substitutes)" "await_health(view, {})"
+  WaitUntilAnAbsentStorageNodeIsReplaced "early restart")

@@ -314,6 +314,21 @@ TEST_F(AuditTest, pass_pruned_run_without_event_files) {
   EXPECT_THAT(write_and_audit(), IsEmpty());
 }
 
+TEST_F(AuditTest, warn_of_announced_deletion_until_it_commits) {
+  run_.append_entry(OperatorAction{.run = 1, .command = "prepare prune 1"});
+  EXPECT_THAT(write_and_audit(), IsEmpty());
+  EXPECT_THAT(audit_files()["warnings"][0], HasSubstr("the last command is `prepare prune 1`"));
+  run_.append_entry(OperatorAction{.run = 1, .command = "prune 1"});
+  EXPECT_THAT(write_and_audit(), IsEmpty());
+  EXPECT_EQ(audit_files()["warning_count"], 0);
+}
+
+TEST_F(AuditTest, warn_of_deletion_that_committed_late) {
+  run_.append_entry(Notice{.run = 1, .kind = Notice::kDeletion, .message = "3.0 s late"});
+  EXPECT_THAT(write_and_audit(), IsEmpty());
+  EXPECT_EQ(audit_files()["warnings"][0], "3.0 s late");
+}
+
 TEST_F(AuditTest, detect_luminosity_block_that_differs_from_trigger_record) {
   ++run_.chunks[15].interval.vetoed_count;
   EXPECT_THAT(write_and_audit(),

@@ -185,6 +185,27 @@ TEST_F(BlockTransferTest, detect_and_repair_any_flipped_byte_of_a_manifest) {
   EXPECT_THAT(errors_, IsEmpty());
 }
 
+TEST_F(BlockTransferTest, audit_and_repair_any_flipped_byte_of_an_adler32_in_a_manifest) {
+  ASSERT_TRUE(transfer_runs(source_, options_));
+  const auto audit_destination = [&]() -> std::vector<std::string> {
+    return create_destination_report(options_.destinations.front(), {})["audit"]["errors"];
+  };
+  ASSERT_THAT(audit_destination(), IsEmpty());
+  const fs::path path = run_directory_.get_manifest_path(0);
+  const Bytes expected = read_local_file(path).value();
+  const size_t first_offset = std::string(expected.begin(), expected.end()).rfind("adler32");
+  const size_t member_size = std::string_view(R"(adler32": "01234567)").size();
+  for (size_t offset = first_offset; offset < first_offset + member_size; ++offset) {
+    Bytes damaged = expected;
+    damaged.at(offset) ^= 1;
+    fs::remove(path);
+    write_new_file(path, damaged);
+    EXPECT_THAT(audit_destination(), testing::Not(IsEmpty())) << "offset=" << offset;
+  }
+  EXPECT_TRUE(transfer_and_prune());
+  EXPECT_EQ(read_local_file(path), expected);
+}
+
 TEST_F(BlockTransferTest, audit_the_blocks_that_a_damaged_first_block_would_hide) {
   ASSERT_TRUE(transfer_runs(source_, options_));
   RunIdentity identity = run_directory_.read_identity().value();

@@ -64,6 +64,33 @@ TEST_F(DataServerTest, read_events_but_fail_audit_with_one_node_unreachable) {
   EXPECT_THAT(create_cluster_report()["audit"]["errors"][0], HasSubstr("no connection"));
 }
 
+TEST_F(DataServerTest, omit_warnings_about_retired_node_but_report_its_batches) {
+  run_.append_entry(StorageChange{kStorage.index, false});
+  run_.write_files(directory_);
+  servers_.erase(kStorage);
+  EXPECT_THAT(create_cluster_report()["audit"]["warnings"].dump(), HasSubstr("no connection"));
+  cluster_.retired_nodes = {kStorage};
+  const json audit = create_cluster_report()["audit"];
+  EXPECT_EQ(audit["warnings"], json::array());
+  EXPECT_THAT(audit["errors"].dump(), HasSubstr("has 0 copies on storage:0"));
+}
+
+TEST_F(DataServerTest, fail_audit_if_unreachable_retired_node_is_still_in_service) {
+  servers_.erase(kStorage);
+  cluster_.retired_nodes = {kStorage};
+  EXPECT_THAT(create_cluster_report()["audit"]["errors"][0], HasSubstr("no connection"));
+}
+
+TEST_F(DataServerTest, name_commands_for_an_event_of_a_retired_run) {
+  run_.append_entry(RunPrune{1});
+  run_.append_entry(RunRetirement{1});
+  run_.write_files(directory_);
+  const auto names_command = HasSubstr("`talvik outcomes DESTINATION --run 1`");
+  EXPECT_THAT(get_json(get_event_path(0, run_.entries.size())).dump(), names_command);
+  EXPECT_THAT([&] { Ledger(open_data_directory(directory_)).read_run_header(1); },
+              testing::ThrowsMessage<InputError>(names_command));
+}
+
 TEST_F(DataServerTest, refuse_wrong_token) {
   cluster_.security.api_token = "other";
   EXPECT_EQ(get_status("/v1/files/ledger/0"), 401);

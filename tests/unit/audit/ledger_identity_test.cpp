@@ -47,10 +47,49 @@ TEST_F(LedgerIdentityTest, accept_only_archives_that_the_longest_one_continues) 
   }
 }
 
+TEST_F(LedgerIdentityTest, refuse_ledger_of_next_release) {
+  // The first entry of the next release is in the last file, or in an earlier one.
+  for (const size_t entry_count : {size_t{20}, 2 * kLedgerFileEntries}) {
+    std::vector<LedgerEntry> entries(entry_count);
+    for (LedgerEntry& entry : std::span(entries).subspan(10)) entry.version = kLedgerVersion + 1;
+    for (const uint16_t node : {0, 1})
+      write_archive(directory_ / get_node_directory_name({Role::kStorage, node}), entries);
+    EXPECT_THAT([this] { open_ledger(); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("install the newer build")));
+  }
+}
+
+TEST_F(LedgerIdentityTest, refuse_ledger_of_next_release_although_one_archive_ends_before_it) {
+  std::vector<LedgerEntry> entries(10);
+  write_archive(directory_ / get_node_directory_name({Role::kStorage, 0}), entries);
+  entries.emplace_back().version = kLedgerVersion + 1;
+  write_archive(directory_ / get_node_directory_name({Role::kStorage, 1}), entries);
+  EXPECT_THAT([this] { open_ledger(); },
+              ThrowsMessage<InputError>(HasSubstr("install the newer build")));
+}
+
 TEST_F(LedgerIdentityTest, refuse_fork_with_the_same_identity) {
   write_ledger(0, 7, 100, 10);
   write_ledger(1, 7, 200, 1500);
   EXPECT_THROW(open_ledger(), std::runtime_error);
+}
+
+TEST_F(LedgerIdentityTest, continue_only_an_earlier_summary_of_the_same_history) {
+  constexpr std::array<size_t, 4> kEntryCounts{10, kLedgerFileEntries, 1100, 1500};
+  for (const uint64_t incarnation : {100, 200}) {
+    for (const size_t earlier_count : kEntryCounts) {
+      std::filesystem::remove_all(directory_ / get_node_directory_name({Role::kStorage, 0}));
+      write_ledger(0, 7, incarnation, earlier_count);
+      const LedgerSummary earlier = open_ledger().get_summary();
+      for (const size_t entry_count : kEntryCounts) {
+        std::filesystem::remove_all(directory_ / get_node_directory_name({Role::kStorage, 0}));
+        write_ledger(0, 7, 100, entry_count);
+        const Ledger ledger(open_data_directory(directory_), Ledger::OnConflict::kThrow, &earlier);
+        EXPECT_EQ(encode(ledger.get_summary()), encode(open_ledger().get_summary()))
+            << "earlier_count=" << earlier_count << " entry_count=" << entry_count;
+      }
+    }
+  }
 }
 
 TEST_F(LedgerIdentityTest, read_nothing_of_a_ledger_that_replaced_the_snapshot) {

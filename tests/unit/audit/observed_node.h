@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "offline/reader/node_files.h"
+#include "offline/reader/histograms/histogram_reader.h"
 
 namespace talvik {
 
@@ -49,6 +49,16 @@ class ObservedNode : public NodeFiles {
   }
   std::vector<BatchCopy> search_batches(RunNumber run, EventInterval events) const override {
     return files_->search_batches(run, events);
+  }
+
+  std::vector<HistogramFileHeader> list_histograms(RunNumber run,
+                                                   EventInterval blocks) const override {
+    return files_->list_histograms(run, blocks);
+  }
+
+  HistogramSet sum_histograms(RunNumber run, EventInterval blocks,
+                              const std::string& pattern) const override {
+    return files_->sum_histograms(run, blocks, pattern);
   }
 
   /// Gets the name of the method, for those that call it.

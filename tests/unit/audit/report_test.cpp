@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
+#include "base/latency_histogram.h"
 #include "base/random.h"
 #include "fixture.h"
 #include "offline/audit/outcome_csv.h"
-#include "offline/query/latency_histogram.h"
 
 namespace talvik {
 namespace {

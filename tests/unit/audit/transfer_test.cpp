@@ -517,7 +517,15 @@ TEST_F(TransferTest, report_no_failed_job_of_a_run_that_another_process_retires)
     if (std::exchange(is_retired, true)) return;
     run_.append_entry(RunPrune{1});
     run_.append_entry(RunRetirement{1});
-    run_.write_files(directory_);
+    // The transfer's main thread reads the ledger meanwhile, so no file may be absent or partial.
+    const fs::path later_directory = directory_ / "later";
+    write_archive(later_directory, run_.entries);
+    for (uint16_t node = 0; node < run_.config.cluster.storage_nodes; ++node) {
+      const fs::path file = get_ledger_file_path(0);
+      fs::copy_file(later_directory / file, later_directory / "copy");
+      fs::rename(later_directory / "copy",
+                 directory_ / get_node_directory_name({Role::kStorage, node}) / file);
+    }
     for (const char* node : {"trigger-0", "storage-0/trigger", "storage-1/trigger"})
       fs::remove_all(directory_ / node);
   };

@@ -1,52 +1,60 @@
-#include <fmt/core.h>
-#include <gtest/gtest.h>
+// Earlier builds had aggregators.
+#include <gmock/gmock.h>
 
 #include "config/load.h"
-#include "config/membership.h"
 
 namespace talvik {
 namespace {
 
-Config parse_farm(int filter_count, std::string_view further_keys = "") {
-  return parse_config(fmt::format(R"(
-      [cluster]
-      filters = {}
-      {}
-      [[host]]
-      address = "127.0.0.2"
-      nodes = ["trigger", "manager", "etcd", "readout", "storage:0", "filter:0-24"]
-      [[host]]
-      address = "127.0.0.3"
-      nodes = ["storage:1", "filter:25-{}"])",
-                                  filter_count, further_keys, filter_count - 1));
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::string_view kFormerFile = R"(
+    [cluster]
+    aggregators = 2
+    [[host]]
+    address = "127.0.0.2"
+    nodes = ["trigger", "aggregator:0", "manager", "etcd", "readout", "storage:0", "filter"]
+    [[host]]
+    address = "127.0.0.3"
+    nodes = ["storage:1"]
+    [[host]]
+    address = "127.0.0.4"
+    nodes = ["aggregator:1"]
+    [[node]]
+    target = "aggregator"
+    rack = 0
+    [[fault]]
+    at = "1s"
+    action = "kill"
+    target = "aggregator:1")";
+
+TEST(FormerAggregators, open_recorded_configuration) {
+  const Config config = parse_recorded_config(kFormerFile, "recorded");
+  EXPECT_EQ(config.hosts.size(), 2);
+  EXPECT_EQ(config.nodes.at({Role::kStorage, 1}).endpoint.host, "127.0.0.3");
+  EXPECT_EQ(parse_config(config.text).nodes.size(), config.nodes.size());
 }
 
-TEST(Aggregators, give_only_a_large_farm_equal_groups_by_default) {
-  EXPECT_EQ(parse_farm(999).cluster.aggregators, 0);
-  const Config config = parse_farm(1500);
-  std::vector<int> group_sizes(config.cluster.aggregators);
-  for (uint16_t filter = 0; filter < 1500; ++filter) {
-    ++group_sizes.at(get_aggregator(config.cluster, filter).index);
+TEST(FormerAggregators, refuse_cluster_file_with_upgrade_step) {
+  for (const char* text : {"cluster.aggregators = 0", "[[host]]\nnodes = ['aggregator:0']"}) {
+    EXPECT_THAT([&] { parse_config(text); },
+                ThrowsMessage<InputError>(HasSubstr("remove cluster.aggregators")));
   }
-  EXPECT_EQ(group_sizes, std::vector(20, 75));
 }
 
-TEST(Aggregators, run_unlisted_aggregator_on_the_host_of_its_first_filter) {
-  const Config config = parse_farm(1500);
-  EXPECT_EQ(config.nodes.at({Role::kAggregator, 0}).endpoint.host, "127.0.0.2");
-  EXPECT_EQ(format_node_selector(config.hosts[0].nodes.back()), "aggregator:0");
-  const NodeConfig& second = config.nodes.at({Role::kAggregator, 1});
-  EXPECT_EQ(second.endpoint.host, "127.0.0.3");
-  EXPECT_EQ(second.endpoint.port, 21002);
-  EXPECT_EQ(second.data_directory, "/var/lib/talvik/aggregator-1");
+TEST(FormerAggregators, keep_ports_with_second_host_table) {
+  const Config config = parse_config(R"(
+      [[host]]
+      nodes = ["trigger"]
+      [[host]]
+      base_port = 21003
+      nodes = ["etcd", "manager", "readout", "storage", "filter"])");
+  EXPECT_EQ(config.nodes.at({Role::kEtcd, 0}).endpoint.port, 21003);
 }
 
-TEST(Aggregators, add_filters_by_reload_unless_that_adds_aggregators) {
-  EXPECT_NO_THROW(check_membership_change(parse_farm(1000), parse_farm(1500)));
-  EXPECT_THROW(check_membership_change(parse_farm(999), parse_farm(1500)), InputError);
-  const Config without_aggregators = parse_farm(1500, "aggregators = 0");
-  EXPECT_NO_THROW(check_membership_change(parse_farm(999), without_aggregators));
-  EXPECT_EQ(find_changed_setting(parse_farm(999), without_aggregators), std::nullopt);
+TEST(FormerAggregators, name_node_of_recorded_notice) {
+  EXPECT_EQ(format_node_id({static_cast<Role>(6), 3}), "aggregator:3");
 }
 
 }  // namespace

@@ -115,6 +115,9 @@ TEST(Config, locate_errors_by_file_line_and_key) {
       {"[[fault]]\naction = 'kill'\ntarget = 'filter:2'", "a.toml:3: fault.target"},
       {"[[fault]]\naction = 'kill'\ntarget = 'filter:0'\ndisk = 'old'", "a.toml:4: fault.disk"},
       {"[[fault]]\naction = 'drop_fragments'\ntarget = 'filter:0'", "applies only to readout"},
+      {"[[node]]\ntarget = 'readout:0'\nslots = 2", "applies only to filters"},
+      {"selection = {slots = 2, worker_threads = 2}\n[[node]]\ntarget = 'filter:0'\nslots = 3",
+       "a.toml:4: node.slots = 3: must be a multiple of selection.worker_threads = 2"},
       {"[[host]]\nnodes = 'trigger'", "no [[host]] lists readout:0"},
       {"[[host]]\nnodes = ['filter', 'filter:1']", "filter:1 already has a host"},
       {"[[host]]\nnodes = 'trigger'\n[[host]]\nnodes = 'etcd'", "listens on 127.0.0.1:21000"},
@@ -168,6 +171,22 @@ TEST(Config, derive_buffer_sizes) {
   EXPECT_EQ(limited.nodes.at(kFirstReadout).buffer_size, 4 << 20);
   EXPECT_EQ(limited.nodes.at(kFirstReadout).reserve_size, 0);
   EXPECT_EQ(limited.nodes.at({Role::kReadout, 1}).buffer_size, round_up(64 * 1'000'032, 4096));
+}
+
+TEST(Config, set_slots_of_single_filters) {
+  const std::string text = R"(
+    cluster.filters = 3
+    selection = {slots = 4, worker_threads = 4}
+    node = [{target = "filter:1", slots = 12}]
+  )";
+  const Config config = parse_config(text);
+  EXPECT_EQ(get_filter_selection(config, 0).slots, 4);
+  EXPECT_EQ(get_filter_selection(config, 1).slots, 12);
+  EXPECT_EQ(get_filter_selection(config, 1).worker_threads, 4);
+  EXPECT_EQ(count_farm_slots(config), 20);
+  const Config exclusive =
+      parse_config(text, "a.toml", {"selection.exclusive=true", "selection.spare_workers=0"});
+  EXPECT_EQ(get_filter_selection(exclusive, 1).worker_threads, 12);
 }
 
 TEST(Config, grow_default_filter_memory) {
@@ -224,8 +243,8 @@ TEST(ClusterFile, read_secret_beside_the_file) {
       std::filesystem::temp_directory_path() / ("talvik-config-" + std::to_string(getpid()));
   std::filesystem::create_directory(directory);
   std::ofstream(directory / "a.toml") << "security.secret_file = 'secret'";
-  EXPECT_THAT([&] { load_config(directory / "a.toml"); },
-              ThrowsMessage<InputError>(HasSubstr("No such file")));
+  EXPECT_THAT([&] { check_secret(load_config(directory / "a.toml")); },
+              ThrowsMessage<InputError>(HasSubstr("/secret does not exist")));
   std::ofstream(directory / "secret") << "0123456789abcdef\r\n";
   const Config config = load_config(directory / "a.toml");
   std::filesystem::remove_all(directory);

@@ -120,6 +120,31 @@ TEST(PathHistoryTest, find_flood_and_its_end_at_any_rate) {
   }
 }
 
+TEST(PathHistoryTest, find_no_anomaly_while_kept_events_wait_for_storage) {
+  PathHistory history;
+  ClusterStatus status{.state = RunState::kRunning,
+                       .first_event = 70'000,
+                       .decided_below = 70'000,
+                       .paths = std::vector<PathReport>(1)};
+  const auto commit_events = [&](uint64_t accepted, uint64_t rejected, uint64_t in_order_count) {
+    const ClusterStatus previous = status;
+    status.counts.accepted += accepted;
+    status.counts.rejected += rejected;
+    status.paths[0].fired += accepted;
+    status.selected_events += accepted + rejected;
+    status.decided_below += in_order_count;
+    return history.add_interval(previous, status, 1)[0].anomaly;
+  };
+  for (int second = 0; second < 60; ++second) commit_events(50, 450, 500);
+  for (int second = 0; second < 30; ++second)
+    ASSERT_EQ(commit_events(0, 450, 0), PathActivity::kNone) << second;
+  for (int second = 0; second < 3; ++second)
+    ASSERT_EQ(commit_events(550, 450, 5500), PathActivity::kNone) << second;
+  EXPECT_EQ(commit_events(50, 450, 500), PathActivity::kNone);
+  EXPECT_EQ(commit_events(0, 500, 450), PathActivity::kSilent);
+  EXPECT_EQ(commit_events(0, 500, 0), PathActivity::kSilent);
+}
+
 TEST(PathHistoryTest, find_no_anomaly_in_poisson_counts) {
   std::mt19937_64 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   PathHistory history;

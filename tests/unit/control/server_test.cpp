@@ -303,6 +303,9 @@ TEST_F(ControlServerTest, export_no_cluster_metrics_without_log_and_nodes) {
   const std::string metrics = get("/metrics").body;
   EXPECT_THAT(metrics, HasSubstr("talvik_manager_active 0\n"));
   EXPECT_THAT(metrics, Not(HasSubstr("talvik_outcomes_total")));
+  // No standby can have replaced the only manager.
+  managers_[1]->run_on_loop([&] { managers_[1]->status.manager_count = 1; });
+  EXPECT_THAT(get("/metrics").body, HasSubstr("talvik_manager_active 1\n"));
 }
 
 TEST_F(ControlServerTest, export_cluster_metrics_from_active_manager_only) {

@@ -44,7 +44,7 @@ TEST_F(StorageAlarmsTest, report_disk_that_fails_or_hangs_also_once_its_node_is_
   }
 }
 
-// Expected failure: X16 in journal/bugs/contradictions.md.
+// Expected failure: the alarm waits for kReportTimeout, which is 3 s.
 TEST_F(StorageAlarmsTest, report_node_that_is_silent_for_two_seconds) {
   nodes[0].age = 2s;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_alarm_codes(), Contains("storage_unreachable")),

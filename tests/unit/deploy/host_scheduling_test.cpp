@@ -57,19 +57,20 @@ TEST(HostScheduling, weigh_few_readouts_above_many_filters) {
   EXPECT_EQ(get_scheduling(config, kFilter).nice_increment, 10);
 }
 
-TEST(HostScheduling, keep_hundreds_of_filters_off_the_cores_of_few_readouts) {
-  const auto get_excluded_cores = [](const std::string& setting, NodeId node) {
-    const Config config =
-        parse_config("cluster = {readouts = 2, filters = 256}", "test", {setting});
+TEST(HostScheduling, pin_hundreds_of_filters_in_consecutive_groups) {
+  const auto get_core = [](const std::string& setting, NodeId node) {
+    const Config config = parse_config(
+        "cluster = {readouts = 2, filters = 150}\nselection = {slots = 8}", "test", {setting});
     std::vector<int> cores(16);
     std::iota(cores.begin(), cores.end(), 10);
-    return HostScheduling(config, list_nodes(config), cores).get_scheduling(node).excluded_cores;
+    return HostScheduling(config, list_nodes(config), cores).get_scheduling(node).core;
   };
-  EXPECT_EQ(get_excluded_cores("seed=1", kFilter), (std::vector{10, 11, 12, 13}));
-  EXPECT_TRUE(get_excluded_cores("seed=1", {Role::kReadout, 0}).empty());
-  for (const char* setting :
-       {"cluster.filters=255", "cluster.readouts=3", "filter.pin_to_core=false"})
-    EXPECT_TRUE(get_excluded_cores(setting, kFilter).empty()) << setting;
+  for (uint16_t filter = 0; filter < 160; ++filter)  // The last ten are added by a reload.
+    EXPECT_EQ(get_core("seed=1", {Role::kFilter, filter}), 11 + filter % 150 / 10);
+  EXPECT_FALSE(get_core("seed=1", {Role::kReadout, 0}));
+  for (const char* setting : {"cluster.filters=127", "cluster.readouts=19", "selection.slots=1",
+                              "filter.pin_to_core=false"})
+    EXPECT_FALSE(get_core(setting, kFilter)) << setting;
 }
 
 TEST(HostScheduling, prefer_keys_to_defaults) {

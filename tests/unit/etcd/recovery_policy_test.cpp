@@ -74,6 +74,23 @@ TEST(RecoveryPolicy, adopt_no_directory_with_the_log_of_an_earlier_generation) {
   EXPECT_EQ(list_forming_members(view), Members{});
 }
 
+TEST(RecoveryPolicy, adopt_no_directory_without_a_commit_that_no_majority_holds) {
+  ClusterView view = create_stopped_view({{5, 2, 9}, {5, 2, 7}, {5, 2, 3}});
+  for (size_t member = 0; member < view.size(); ++member) {
+    SupervisorStatus& status = view[member].value();
+    status.disk = {.id = member + 1, .is_adopted = true};
+    status.last_entry = {5, status.position.write_count};
+  }
+  view[0].value().last_commit = {5, 7};
+  EXPECT_EQ(list_forming_members(view), Members{0});
+  view[0].value().last_commit = {5, 8};
+  for (const size_t member : {1, 2}) {
+    EXPECT_EQ(list_forming_members(view), Members{});
+    view[member].value().disk.is_adopted = false;  // As after `talvik format --renew`.
+  }
+  EXPECT_EQ(list_forming_members(view), Members{0});
+}
+
 TEST(RecoveryPolicy, take_no_replaced_disk_for_a_new_one) {
   ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
   view[0].value().disks = {{}, {.generation = 5, .replaced_ids = {3}, .disk_id = 5}};

@@ -78,6 +78,24 @@ TEST_F(BatchReplicatorTest, write_to_first_node_of_each_domain_that_grants) {
   EXPECT_THAT(stored[0].incarnations, ElementsAre(103, 101));
 }
 
+TEST_F(BatchReplicatorTest, queue_a_backlog_without_delaying_another_kind_of_batch) {
+  const BatchKey first_key = key;
+  for (size_t index = 0; index < 4 * BatchReplicator::kMaxActiveCount; ++index) add_batch();
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), SizeIs(4 * BatchReplicator::kMaxActiveCount));
+  replicator.add_batch({1, 0, 0}, parts, WriteCreditRequest::kIncomplete, now);
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), SizeIs(4));
+
+  const uint64_t first_waiting_id = first_key.batch_id + BatchReplicator::kMaxActiveCount;
+  replicator.cancel_batch(first_waiting_id);
+  key = first_key;
+  grant_credits({0, 2});
+  acknowledge_batch(0);
+  acknowledge_batch(2);
+  const auto requests = transport.take_addressed_messages<WriteCreditRequest>();
+  ASSERT_THAT(requests, SizeIs(4));
+  EXPECT_EQ(requests[0].second.batch_id, first_waiting_id + 1);
+}
+
 TEST_F(BatchReplicatorTest, hedge_late_writes_and_count_one_copy_per_domain) {
   grant_credits({0, 2});
   take_receivers<WriteCreditRequest>();

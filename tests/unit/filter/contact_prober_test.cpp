@@ -27,7 +27,7 @@ class ContactProberTest : public testing::Test, public Transport {
   EventMemory memory{bytes};
   AttemptList attempts;
   NodeCounters counters;
-  FragmentPuller puller{{}, 250ms, 4, *this, memory, attempts, counters, 1};
+  FragmentPuller puller{{}, 250ms, ReadoutLayout(4), *this, memory, attempts, counters, 1};
 };
 
 TEST_F(ContactProberTest, count_echo_and_datagram_of_closed_connection_as_contact) {

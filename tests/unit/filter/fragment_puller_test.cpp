@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/filter/pull_model.h"
@@ -323,6 +324,15 @@ TEST(FragmentPullerTest, wait_at_one_readout_while_all_fragments_are_pending) {
   set_pending_from(UINT64_MAX);
   model.run_for(25ms);
   EXPECT_EQ(model.built_count, 1);
+}
+
+// Expected failure: a readout answers no part of a request whose last event is pending.
+TEST(FragmentPullerTest, keep_held_fragments_of_down_source_whose_last_event_is_pending) {
+  PullModel model({.source_count = 8, .block_events = 4});
+  model.serve_only_backlog(kStraggler);
+  model.get_source(kStraggler).pending_from = 3;
+  model.build_block();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(model.missing_fragment_count, 1), "missing_fragment_count");
 }
 
 TEST(FragmentPullerTest, name_silent_source_promptly_and_recover_with_it) {

@@ -121,6 +121,13 @@ PullModel::PullModel(const Settings& initial_settings) : settings(initial_settin
   puller_.handle_status({.run = kRun, .source_count = settings.source_count});
 }
 
+void PullModel::serve_only_backlog(SourceId source) {
+  ManagerStatus status{.run = kRun, .source_count = settings.source_count};
+  status.down_sources = status.serving_sources = status.probed_sources = {source};
+  puller_.handle_status(status);
+  missing_fragment_count = 0;
+}
+
 size_t PullModel::get_block_bytes() const {
   return get_fragment_size(settings.payload_size) * settings.block_events * settings.source_count;
 }
@@ -158,7 +165,10 @@ void PullModel::run_step(Time end_time) {
     if (!attempt->builder->is_complete()) return attempt->failure.has_value();
     deadline_ = now_;  // Another block may wait for the memory.
     SelectionJob job;
-    EXPECT_TRUE(attempt->builder->finish(job).missing.empty());
+    const BlockOutcome outcome = attempt->builder->finish(job);
+    EXPECT_TRUE(outcome.missing.empty() || missing_fragment_count);
+    for (const MissingRange& range : outcome.missing)
+      missing_fragment_count = missing_fragment_count.value_or(0) + range.count;
     return true;
   });
 }

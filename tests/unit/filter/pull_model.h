@@ -67,6 +67,8 @@ class PullModel {
 
   Source& get_source(SourceId source) { return *sources_[source]; }
   void set_filter_count(uint16_t count) { puller_.set_filter_count(count); }
+  /// Declares `source` down and out of the manager's reach, while its readout still answers.
+  void serve_only_backlog(SourceId source);
   const FragmentPuller& get_puller() const { return puller_; }
   const EventMemory& get_memory() const { return memory_; }
   const NodeCounters& get_counters() const { return counters_; }
@@ -89,6 +91,8 @@ class PullModel {
   /// The connection closes within the payload of the next response on it, and opens again.
   bool breaks_next_frame = false;
   size_t built_count = 0;
+  /// Set by serve_only_backlog. Otherwise a missing fragment fails the test.
+  std::optional<size_t> missing_fragment_count;
   size_t packet_count = 0;  ///< Toward the filter.
   size_t drop_count = 0;    ///< At the port.
 
@@ -131,8 +135,9 @@ class PullModel {
   EventMemory memory_{memory_bytes_};
   AttemptList attempts_;
   NodeCounters counters_;
-  FragmentPuller puller_{{},        250ms, settings.source_count, transport_, memory_, attempts_,
-                         counters_, 1};
+  FragmentPuller puller_{{},         250ms,   ReadoutLayout(settings.source_count),
+                         transport_, memory_, attempts_,
+                         counters_,  1};
   EventNumber next_event_ = 0;
 };
 

@@ -7,37 +7,46 @@ namespace {
 
 class BacklogPolicyTest : public testing::Test {
  protected:
-  /// Assigns blocks for `duration`, while the oldest event of the backlog has `backlog_age`.
-  void drain_backlog(Duration duration, Duration backlog_age) {
-    for (const Time end_time = now + duration; now < end_time; now += 10ms) {
-      policy.handle_assignment(now);
-      policy.update_pressure({.undecided_count = 200'000, .backlog_age = backlog_age}, now);
+  /// Decides blocks for `duration`, with a deferral every second. Each block changes the number of
+  /// undecided events by `count_change`.
+  void drain_backlog(Duration duration, int64_t count_change) {
+    for (int64_t step = 0; step < duration / 10ms; ++step, now += 10ms) {
+      policy.handle_assignment(100, true, now);
+      policy.add_outcomes(100, 240ms, true, {}, now);
+      policy.update_pressure({.undecided_count = undecided_count += count_change}, now);
+      if (step % 100 == 99) policy.handle_deferral(200ms, true, true, now);
     }
   }
 
-  BacklogPolicy::Share get_share() const {
-    return policy.get_share({.backlog_count = 1200, .total_count = 12'000, .slot_count = 12'000});
+  BacklogPolicy::Share get_share(int64_t backlog_count = 1200) const {
+    return policy.get_share({backlog_count, 12'000, 12'000});
   }
 
   BacklogPolicy policy{250ms};
   Time now = Time{} + 1h;
+  uint64_t undecided_count = 2'000'000;
 };
 
-TEST_F(BacklogPolicyTest, put_backlog_first_after_the_maximum_drain_time_until_it_is_gone) {
-  // The stall before the drain does not count.
-  drain_backlog(7s, 60s);
-  EXPECT_EQ(get_share(), BacklogPolicy::kNothing);
-  drain_backlog(1500ms, 60s);
-  EXPECT_EQ(get_share(), BacklogPolicy::kAllSlots);
-  drain_backlog(1s, 500ms);
-  EXPECT_EQ(get_share(), BacklogPolicy::kAllSlots);
-  drain_backlog(10ms, 0s);
+TEST_F(BacklogPolicyTest, keep_fresh_events_first_while_the_backlog_shrinks) {
+  drain_backlog(80s, -200);
   EXPECT_EQ(get_share(), BacklogPolicy::kNothing);
 }
 
-TEST_F(BacklogPolicyTest, keep_fresh_events_first_while_the_backlog_stays_young) {
-  drain_backlog(60s, 1s);
+TEST_F(BacklogPolicyTest, put_backlog_first_once_it_has_grown_for_seconds) {
+  drain_backlog(3s, 200);
   EXPECT_EQ(get_share(), BacklogPolicy::kNothing);
+  drain_backlog(4s, 200);
+  EXPECT_EQ(get_share(), BacklogPolicy::kAllCredit);
+}
+
+TEST_F(BacklogPolicyTest, guarantee_the_backlog_a_tenth_of_the_assigned_events) {
+  int backlog_block_count = 0;
+  for (int block = 0; block < 1000; ++block) {
+    const bool is_backlog = get_share(100) == BacklogPolicy::kMinimum;
+    policy.handle_assignment(8, is_backlog, now);
+    backlog_block_count += is_backlog ? 1 : 0;
+  }
+  EXPECT_EQ(backlog_block_count, 100);
 }
 
 TEST_F(BacklogPolicyTest, put_backlog_first_while_every_block_is_late) {

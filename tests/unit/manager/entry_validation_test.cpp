@@ -78,6 +78,22 @@ TEST_F(EntryValidationTest, confirm_leadership_only_until_the_send_time_of_a_wri
   EXPECT_TRUE(replica_.is_unconfirmed(now_));
 }
 
+KeptEvents keep_events(EventNumber first_event, uint32_t event_count,
+                       const std::vector<uint32_t>& indices) {
+  KeptEvents kept{
+      {.run = 1, .first_event = first_event, .event_count = event_count, .storage_nodes = {0, 1}}};
+  for (const uint32_t index : indices) kept.batch.kept.push_back({index});
+  return kept;
+}
+
+TEST_F(EntryValidationTest, decide_only_the_kept_events_of_a_sparse_batch) {
+  EXPECT_TRUE(write_records({keep_events(4, 6, {0, 5})}));
+  EXPECT_EQ(replica_.get_state().find_undecided(0), (EventInterval{5, 6}));
+  EXPECT_EQ(replica_.get_state().counts.accepted, 2);
+  EXPECT_TRUE(write_records({keep_events(5, 4, {0, 3})}));
+  EXPECT_EQ(replica_.get_state().decided_below, 10);
+}
+
 TEST_F(EntryValidationTest, resign_instead_of_committing_an_invalid_entry) {
   const BlockOutcome undecodable{.run = 1,
                                  .first_event = 4,
@@ -88,6 +104,10 @@ TEST_F(EntryValidationTest, resign_instead_of_committing_an_invalid_entry) {
       {"second outcome", {reject_events({3, 5})}},
       {"second outcome", {BlockOutcome{1, 5, 2}}},
       {"second outcome", {BlockOutcome{1, 9, 2}, reject_events({8, 10})}},
+      {"second outcome", {keep_events(4, 3, {0, 2})}},
+      {"malformed outcome", {keep_events(4, 6, {0, 4})}},
+      {"malformed outcome", {keep_events(3, 6, {1, 5})}},
+      {"malformed outcome", {keep_events(4, 6, {0, 4, 4, 5})}},
       {"unrecorded outcome", {reject_events({19, 21})}},
       {"unrecorded outcome", {BlockOutcome{1, 4, 0}}},
       {"unrecorded outcome", {BlockOutcome{1, UINT64_MAX, 6}}},

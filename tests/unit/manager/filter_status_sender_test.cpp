@@ -29,7 +29,9 @@ class FilterStatusSenderTest : public testing::Test {
   }
 
   RecordingTransport transport;
-  FilterStatusSender sender{transport};
+  LedgerState ledger;
+  WinNotifier wins{ledger, transport};
+  FilterStatusSender sender{transport, wins};
   Time now{1h};
 };
 

@@ -4,11 +4,14 @@
 #include <gtest/gtest.h>
 
 #include "config/load.h"
+#include "config/membership.h"
 
 namespace talvik {
 namespace {
 
 constexpr LedgerId kLedgerId = 5;
+constexpr const char* kClusterWithRetiredNode =
+    "cluster = {managers = 3, storage_nodes = 3, retired = ['storage:2']}";
 
 /// Manager 1 follows a log that manager 0 writes to until `is_writer_alive_` is cleared.
 class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
@@ -32,8 +35,8 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   }
 
   /// The log has one entry, which all storage nodes have confirmed before the cold start.
-  void simulate_cold_start() {
-    entries_ = {encode(LedgerEntry{.epoch = 1, .records = {LedgerIdentity{kLedgerId}}})};
+  void simulate_cold_start(std::vector<LedgerRecord> records = {LedgerIdentity{kLedgerId}}) {
+    entries_ = {encode(LedgerEntry{.epoch = 1, .records = std::move(records)})};
     head_.position = advance_position({}, entries_[0]);
     run_for(5s);
     send_witnesses(head_.position);
@@ -85,7 +88,7 @@ TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnect
   EXPECT_EQ(claims_.size(), 1);
 }
 
-// Expected failure: X37 in journal/bugs/contradictions.md.
+// Expected failure: the wait grows with the filter count, because a takeover does too.
 TEST_F(LogReplicaTest, take_over_after_failover_timeout_in_a_large_farm) {
   settings_.members.filter_count = 1500;
   entries_ = {encode(LedgerEntry{.epoch = 1, .records = {RunStart{.run = 1}}})};
@@ -117,6 +120,25 @@ TEST_F(LogReplicaTest, claim_after_cold_start_only_with_new_witnesses) {
   simulate_cold_start();
   send_witnesses(head_.position);
   run_for(200ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
+TEST_F(LogReplicaTest, count_node_with_unfinished_retirement_as_absent_after_cold_start) {
+  settings_.members = get_membership(parse_config(kClusterWithRetiredNode));
+  simulate_cold_start({LedgerIdentity{kLedgerId}, StorageChange{2, true, 1}});
+  replica_.handle_witness({Role::kStorage, 0}, {head_.position, kLedgerId}, now_);
+  run_for(1min);
+  EXPECT_TRUE(claims_.empty());
+  replica_.handle_witness({Role::kStorage, 1}, {{}, kLedgerId}, now_);  // An empty disk.
+  run_for(200ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
+TEST_F(LogReplicaTest, ignore_retired_node_that_is_down_after_cold_start) {
+  settings_.members = get_membership(parse_config(kClusterWithRetiredNode));
+  simulate_cold_start({LedgerIdentity{kLedgerId}, StorageChange{2, false, 1}});
+  replica_.handle_witness({Role::kStorage, 0}, {head_.position, kLedgerId}, now_);
+  run_for(1min);
   EXPECT_EQ(claims_.size(), 1);
 }
 

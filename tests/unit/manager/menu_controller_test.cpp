@@ -123,7 +123,7 @@ class MenuControllerTest : public testing::Test, public Transport {
   std::vector<std::string> path_names_{"all"};
   ManagerSettings settings_{parse_config("cluster.filters = 3", "test", {})};
   LedgerState ledger_;
-  FilterPool filters_{kFilterCount};
+  FilterTable filters_{kFilterCount};
   std::optional<MenuController> controller_;
   SelectionRequest request_;
   std::optional<uint16_t> asked_filter_;

@@ -50,7 +50,7 @@ class Farm {
     return find_nodes_if(status.filters, std::mem_fn(&FilterReport::failing));
   }
 
-  FilterPool filters;
+  FilterTable filters;
   uint16_t connected_count;
 
  private:
@@ -79,7 +79,7 @@ TEST(QualityMonitorTest, readmit_failing_filter_if_no_other_is_left) {
 }
 
 TEST(QualityMonitorTest, restore_no_exclusion_that_precedes_an_undrain) {
-  FilterPool filters(3);
+  FilterTable filters(3);
   QualityMonitor monitor(filters);
   LedgerState ledger{.run = 1};  // An earlier manager has committed the undrain.
   ledger.apply_entry({.records = {FilterChange{0, false}, FilterChange{2, false}}},
@@ -113,7 +113,7 @@ TEST(QualityMonitorTest, exclude_no_filter_for_events_that_fail_everywhere) {
 }
 
 TEST(QualityMonitorTest, count_events_that_lack_only_masked_sources_as_selected) {
-  FilterPool filters(1);
+  FilterTable filters(1);
   QualityMonitor monitor(filters);
   BlockOutcome outcome{.event_count = 6};
   for (uint32_t index = 0; index < 5; ++index) outcome.kept.push_back({index, kEventIncomplete});

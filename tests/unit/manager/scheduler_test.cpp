@@ -59,12 +59,17 @@ class SchedulerTest : public testing::Test {
   }
 
   void reject_events(const Sent& block, const std::vector<EventNumber>& events) {
-    ProgressReport report{1,  block.attempt,        block.events,         0,
-                          {}, BuildTimes{1ms, 1ms}, create_times(1, 80ms)};
-    report.menu_id = block.menu_id;
+    AttemptProgress progress{block.attempt, block.events, BuildTimes{1ms, 1ms}};
     for (const EventNumber event : events) {
-      report.rejected.push_back({static_cast<uint32_t>(event - block.events.first), 100});
+      progress.rejected.push_back({static_cast<uint16_t>(event - block.events.first), 100});
     }
+    report_progress(block, std::move(progress), create_times(1, 80ms));
+  }
+
+  void report_progress(const Sent& block, AttemptProgress progress,
+                       std::optional<SelectionTimes> times = std::nullopt) {
+    const ProgressReport report{
+        .run = 1, .menu_id = block.menu_id, .times = times, .attempts = {std::move(progress)}};
     scheduler.handle_message(block.filter, report, now);
   }
 
@@ -200,8 +205,7 @@ TEST_F(SchedulerTest, hedge_a_blocked_build_only_if_the_readout_answers_others) 
 TEST_F(SchedulerTest, hedge_a_blocked_build_although_earlier_builds_took_seconds) {
   connect_filter(0);
   const Sent slow = assign_below(4).at(0);
-  scheduler.handle_message(
-      0, ProgressReport{1, slow.attempt, slow.events, 0, {}, BuildTimes{20s, 20s}}, now);
+  report_progress(slow, {slow.attempt, slow.events, BuildTimes{20s, 20s}});
   reject_events(slow, {0, 1, 2, 3});
   assign_below(8);
   now += 4s;
@@ -213,10 +217,7 @@ TEST_F(SchedulerTest, hedge_a_blocked_build_although_earlier_builds_took_seconds
 TEST_F(SchedulerTest, ignore_an_event_size_that_lacks_most_readouts) {
   connect_filter(0);
   const Sent block = assign_below(4).at(0);
-  scheduler.handle_message(
-      0,
-      ProgressReport{1, block.attempt, block.events, 0, {}, BuildTimes{1ms, 1ms, 20 * kEventBytes}},
-      now);
+  report_progress(block, {block.attempt, block.events, BuildTimes{1ms, 1ms, 20 * kEventBytes}});
   EXPECT_EQ(assign_below(8).at(0).estimated_bytes, 20 * kEventBytes);
 }
 
@@ -313,14 +314,8 @@ TEST_F(SchedulerTest, spread_path_counts_of_many_luminosity_blocks_over_entries)
   connect_filter(0);
   for (std::vector<Sent> blocks; !(blocks = assign_below(kEventCount)).empty();) {
     for (const Sent& block : blocks) {
-      scheduler.handle_message(0,
-                               ProgressReport{.run = 1,
-                                              .attempt = block.attempt,
-                                              .events = block.events,
-                                              .build = BuildTimes{1ms, 1ms},
-                                              .rejected = {{0, 100, paths}},
-                                              .menu_id = block.menu_id},
-                               now);
+      report_progress(block,
+                      {block.attempt, block.events, BuildTimes{1ms, 1ms}, {{0, 100, paths}}});
     }
   }
   while (ledger.decided_below < kEventCount) {

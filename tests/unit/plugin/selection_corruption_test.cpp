@@ -100,20 +100,30 @@ INSTANTIATE_TEST_SUITE_P(Abi2, CorruptFieldTest,
                          testing::Combine(testing::Values("corrupting"),
                                           testing::ValuesIn(kAbi2Fields)));
 
-class StrayWriteTest : public WorkerPoolTest, public testing::WithParamInterface<WorkerStart> {};
+class StrayWriteTest : public WorkerPoolTest,
+                       public testing::WithParamInterface<std::tuple<WorkerStart, bool>> {
+ protected:
+  ~StrayWriteTest() override { unsetenv("LD_PRELOAD"); }
+};
 
 TEST_P(StrayWriteTest, fail_only_the_event_that_writes_to_the_queue) {
-  config_.selection.worker_start = GetParam();
+  const auto [worker_start, hides_protection_keys] = GetParam();
+  config_.selection.worker_start = worker_start;
+  if (hides_protection_keys)
+    setenv("LD_PRELOAD", get_private_file_path("tests/libno_protection_keys.so").c_str(), 1);
   std::vector<Script> scripts(40);
   scripts[17] = Script::kOverwriteQueue;
   submit_job(scripts);
   wait_for_verdicts();
   expect_errors_only_for({17});
   EXPECT_LE(read_attempts(17).size(), 2);
+  wait_until([&] { return pool_->get_usage().lost_worker_count > 0; });
+  EXPECT_LE(pool_->get_usage().lost_worker_count, 2) << "the write was not prevented";
 }
 
 INSTANTIATE_TEST_SUITE_P(, StrayWriteTest,
-                         testing::Values(WorkerStart::kFork, WorkerStart::kSpawn));
+                         testing::Combine(testing::Values(WorkerStart::kFork, WorkerStart::kSpawn),
+                                          testing::Bool()));
 
 class CorruptQueueTest : public WorkerPoolTest {
  protected:
@@ -130,7 +140,7 @@ class CorruptQueueTest : public WorkerPoolTest {
 TEST_F(CorruptQueueTest, fail_only_the_event_whose_thread_overwrites_the_queue) {
   config_.selection.worker_threads = 4;
   std::vector<Script> scripts(40);
-  scripts[1] = Script::kOverwriteQueue;
+  scripts[1] = Script::kOverwriteUnprotectedQueue;
   submit_job(scripts);
   wait_for_verdicts();
   expect_errors_only_for({1});

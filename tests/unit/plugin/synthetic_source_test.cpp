@@ -175,6 +175,21 @@ Bytes write_noise(const NoiseKernel& kernel, size_t offset, uint32_t size) {
   return {buffer.begin(), buffer.end()};
 }
 
+TEST(NoiseKernels, correct_the_checksum_of_replaced_cells) {
+  const auto set_checksum = [](FragmentHeader* fragment) {
+    fragment->checksum = compute_fragment_checksum(*fragment);
+  };
+  for (const uint32_t size : {8, 4095, 4096, 25'001, 3'000'000}) {
+    Bytes bytes(get_fragment_size(size), 3);
+    auto* header = new (bytes.data()) FragmentHeader{.payload_size = size};
+    set_checksum(header);
+    for (const size_t offset : {0U, (size - 8) / 3, size - 8}) {
+      replace_cells(header, offset, 0x8877665544332211 * (offset + 1), set_checksum);
+      EXPECT_EQ(header->checksum, compute_fragment_checksum(*header)) << size << " " << offset;
+    }
+  }
+}
+
 TEST(NoiseKernels, write_the_same_bytes_and_checksum_at_every_size_and_alignment) {
   const std::vector<NoiseKernel> kernels = list_noise_kernels();
   for (const NoiseKernel& kernel : kernels) {

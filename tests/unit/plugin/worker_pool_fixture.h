@@ -44,6 +44,7 @@ class WorkerPoolTest : public testing::Test {
   /// Creates a pool, and asks it for the selection that the configuration named at the first call.
   void start_pool() {
     if (code_.library.empty()) code_ = load_menu_request(config_).code;
+    config_.nodes.at({Role::kFilter, 0}).slots = config_.selection.slots;
     WorkerPoolSettings settings = make_pool_settings(config_, 0);
     settings.cache_directory = directory_ / "cache";
     pool_.reset();

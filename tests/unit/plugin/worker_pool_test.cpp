@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "plugin/selection/task_queue.h"
 #include "unit/plugin/worker_pool_fixture.h"
 
 namespace talvik {
@@ -11,10 +12,12 @@ namespace {
 using testing::HasSubstr;
 
 TEST_F(WorkerPoolTest, decide_jobs_larger_than_the_task_queue) {
-  for (const size_t event_count : {3000, 1, 700, 64}) submit_job(std::vector<Script>(event_count));
+  constexpr int kLargeCount = TaskQueue::kCapacity + 1000;
+  for (const size_t event_count : {kLargeCount, 1, 700, 64})
+    submit_job(std::vector<Script>(event_count));
   wait_for_verdicts();
   expect_errors_only_for({});
-  EXPECT_EQ(read_attempts(2999).size(), 1);
+  EXPECT_EQ(read_attempts(kLargeCount - 1).size(), 1);
 }
 
 struct FailureCase {
@@ -90,6 +93,19 @@ TEST_F(WorkerPoolTest, deliver_verdicts_while_an_event_of_the_same_job_runs) {
   wait_for_verdicts([&] {
     if (verdicts_.size() == 2) open_gate();
   });
+  expect_errors_only_for({});
+}
+
+// The cheap events make the filter wake few workers for the next job.
+TEST_F(WorkerPoolTest, use_every_slot_for_slow_events_after_cheap_ones) {
+  constexpr size_t kCheapCount = 1000;
+  config_.selection.slots = 8;
+  submit_job(std::vector<Script>(kCheapCount));
+  wait_for_verdicts();
+  submit_job(std::vector(8, Script::kWaitForGate));
+  wait_until([&] { return !read_attempts(kCheapCount + 7).empty(); });
+  open_gate();
+  wait_for_verdicts();
   expect_errors_only_for({});
 }
 

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "base/shared_memory.h"
 #include "support/check_property.h"
+#include "unit/readout/buffer_memory.h"
 #include "unit/readout/queue_source.h"
 
 namespace talvik {
@@ -19,7 +19,7 @@ struct BufferFixture {
   explicit BufferFixture(const SourceProperties& properties,
                          size_t memory_size = 128 * kMaxFragment,
                          uint64_t max_held_events = UINT32_MAX)
-      : memory(memory_size),
+      : memory(memory_size, kMaxFragment),
         source(properties),
         buffer({0, kMaxPayload, max_held_events, kSourceTimeout, kGapTimeout}, source, pool,
                released, raw, kRun, 0) {}
@@ -53,9 +53,9 @@ struct BufferFixture {
   }
 
   Time now;
-  Bytes memory;
+  BufferMemory memory;
   QueueSource source;
-  ChunkPool pool{memory, kMaxFragment};
+  ChunkPool pool{memory.bytes, memory.layout};
   ReleasedEvents released;
   RawFragmentQueue raw;
   FragmentBuffer buffer;
@@ -143,9 +143,9 @@ TEST(FragmentBufferTest, keep_credit_while_slow_events_stay_undecided) {
 TEST(FragmentBufferTest, find_every_fragment_in_more_than_32_gibibytes) {
   constexpr uint32_t kPayloadSize = 32 << 20;
   // Only the pages of the headers are touched.
-  const auto memory = SharedMemory::create_memory("test", size_t{40} << 30);
+  const BufferMemory memory(size_t{40} << 30, get_fragment_size(kPayloadSize));
   QueueSource source(kHardwareFed);
-  ChunkPool pool(memory.get_bytes(), get_fragment_size(kPayloadSize));
+  ChunkPool pool(memory.bytes, memory.layout);
   const ReleasedEvents released;
   RawFragmentQueue raw;
   FragmentBuffer buffer({.max_payload_size = kPayloadSize}, source, pool, released, raw, kRun, 0);
@@ -262,10 +262,10 @@ TEST(FragmentBufferTest, continue_reading_when_a_misnumbered_fragment_fills_the_
 }
 
 TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_memory_can_be_freed) {
-  constexpr uint32_t kPayloadSize = 32 << 20;  // Two fragments exhaust the limit of the heap.
-  const auto memory = SharedMemory::create_memory("test", 4 * get_fragment_size(kPayloadSize));
+  constexpr uint32_t kPayloadSize = 32 << 20;  // Two fragments exhaust the spill area.
+  const BufferMemory memory(4 * get_fragment_size(kPayloadSize), get_fragment_size(kPayloadSize));
   QueueSource source(kHardwareFed);
-  ChunkPool pool(memory.get_bytes(), get_fragment_size(kPayloadSize));
+  ChunkPool pool(memory.bytes, memory.layout);
   const ReleasedEvents released;
   RawFragmentQueue raw;
   FragmentBuffer buffer({.max_payload_size = kPayloadSize, .source_timeout = kSourceTimeout},
@@ -388,14 +388,14 @@ TEST(FragmentBufferTest, report_silent_source_until_it_delivers_in_time) {
 }
 
 TEST(ChunkPoolTest, keep_buffers_posted_and_refuse_other_addresses) {
-  Bytes memory(128 * kMaxFragment);
-  ChunkPool pool(memory, kMaxFragment);
+  const BufferMemory memory(128 * kMaxFragment, kMaxFragment);
+  ChunkPool pool(memory.bytes, memory.layout);
   const std::span<const talvik_buffer> posted = pool.assign_buffers(3);
   const std::vector<talvik_buffer> buffers(posted.begin(), posted.end());
   const auto* second = static_cast<const uint8_t*>(buffers.at(1).data);
   EXPECT_FALSE(pool.reclaim_bytes({second + 4, 32}));
   EXPECT_FALSE(pool.reclaim_bytes({second + buffers[1].size - 8, 32}));
-  EXPECT_FALSE(pool.reclaim_bytes(ByteView(memory).last(32)));
+  EXPECT_FALSE(pool.reclaim_bytes(memory.bytes.first(128 * kMaxFragment).last(32)));
   ASSERT_TRUE(pool.reclaim_bytes({second + 64, 32}));
   EXPECT_FALSE(pool.reclaim_bytes({second, 32}));
   EXPECT_EQ(pool.assign_buffers(3)[0].data, second + 96);

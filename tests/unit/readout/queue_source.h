@@ -31,8 +31,8 @@ struct QueueSource final : FragmentSource {
     if (ready.empty()) return false;
     *fragment = ready.front();
     ready.pop_front();
-    std::memset(fragment + 1, static_cast<uint8_t>(fragment->event), kMaxPayload);
-    if (fragment->payload_size <= kMaxPayload)
+    std::memset(fragment + 1, static_cast<uint8_t>(fragment->event), max_payload_size);
+    if (fragment->payload_size <= max_payload_size)
       fragment->checksum = compute_fragment_checksum(*fragment);
     return true;
   }
@@ -48,6 +48,7 @@ struct QueueSource final : FragmentSource {
   }
 
   SourceProperties properties;
+  uint32_t max_payload_size = kMaxPayload;
   TransitionResult result;
   SourceHealth health;
   std::deque<FragmentHeader> ready;

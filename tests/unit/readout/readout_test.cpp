@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "support/recording_transport.h"
+#include "unit/readout/buffer_memory.h"
 #include "unit/readout/queue_source.h"
 
 #include "config/config.h"
+#include "simulation/page_model.h"
 
 namespace talvik {
 namespace {
@@ -18,14 +20,15 @@ using testing::SizeIs;
 struct ReadoutFixture {
   explicit ReadoutFixture(const SourceProperties& properties, size_t fragment_capacity = 128,
                           std::vector<TriggerType> answered_types = {})
-      : config(create_config(std::move(answered_types))),
-        memory(fragment_capacity * kMaxFragment),
+      : config(create_config(fragment_capacity, std::move(answered_types))),
+        memory(fragment_capacity * kMaxFragment, kMaxFragment),
         source(properties) {}
 
-  static Config create_config(std::vector<TriggerType> answered_types) {
+  static Config create_config(size_t fragment_capacity, std::vector<TriggerType> answered_types) {
     Config config;
     config.fragments.types.answered = {std::move(answered_types)};
     config.nodes[{Role::kReadout, 0}].max_payload_size = kMaxPayload;
+    config.nodes[{Role::kReadout, 0}].buffer_size = fragment_capacity * kMaxFragment;
     return config;
   }
   template <class Message>
@@ -69,9 +72,10 @@ struct ReadoutFixture {
   Time wake_time = now;
   Config config;
   RecordingTransport transport;
-  Bytes memory;
+  BufferMemory memory;
   QueueSource source;
-  Readout readout{ReadoutSettings(config, 0), transport, source, memory};
+  simulation::PageModel pages;
+  Readout readout{ReadoutSettings(config, 0), transport, source, memory.bytes, pages};
 };
 
 TEST(ReadoutTest, pass_each_run_transition_to_the_source) {
@@ -288,6 +292,40 @@ TEST(ReadoutTest, verify_late_fragments_of_masked_source_until_they_stop) {
   EXPECT_EQ(fixture.fire_triggers(2s), SampleResult::kValid);
   fixture.delay_count = UINT32_MAX;
   EXPECT_EQ(fixture.fire_triggers(1s), SampleResult::kUnknown);
+}
+
+TEST(ReadoutTest, wake_for_fragments_only_while_a_request_waits) {
+  ReadoutFixture fixture({.needs_triggers = false, .descriptor = 9});
+  fixture.send_query();
+  for (EventNumber event = 0; event < 3; ++event) {
+    fixture.source.add_fragments(event, event + 1);
+    fixture.now += 1ms;
+    fixture.readout.handle_source_input();
+    fixture.wake_time = fixture.readout.advance(fixture.now);
+  }
+  EXPECT_FALSE(fixture.readout.is_waiting_for_source());
+  EXPECT_EQ(fixture.wake_time, fixture.now + 10ms);
+
+  fixture.source.add_fragments(3, 5);
+  fixture.now += 1ms;
+  EXPECT_EQ(fixture.request_fragments({0, 5}), FragmentResponse::kData);
+  EXPECT_FALSE(fixture.readout.is_waiting_for_source());
+  fixture.deliver_message(
+      {Role::kFilter, 0},
+      FragmentRequest{.run = kRun, .events = {5, 1}, .max_bytes = UINT32_MAX, .may_wait = true});
+  EXPECT_TRUE(fixture.readout.is_waiting_for_source());
+}
+
+TEST(ReadoutTest, poll_fast_source_every_millisecond) {
+  ReadoutFixture fixture({.needs_triggers = false, .descriptor = 9}, 1024);
+  fixture.send_query();
+  for (EventNumber event = 0; event < 600; event += 100) {
+    fixture.source.add_fragments(event, event + 100);
+    fixture.readout.handle_source_input();
+    fixture.wake_time = fixture.readout.advance(fixture.now += 1ms);
+  }
+  EXPECT_FALSE(fixture.readout.is_waiting_for_source());
+  EXPECT_EQ(fixture.wake_time, fixture.now + 1ms);
 }
 
 TEST(ReadoutTest, renew_small_credit_as_fragments_are_read) {

@@ -1,6 +1,7 @@
 // A FragmentBuffer whose source answers only some trigger types, or has large fragments for one.
 #include "roles/readout/fragment_buffer.h"
 #include "support/check_property.h"
+#include "unit/readout/buffer_memory.h"
 #include "unit/readout/queue_source.h"
 
 namespace talvik {
@@ -17,7 +18,7 @@ struct TypedBuffer {
               size_t memory_size = 16 * kMaxFragment, bool needs_triggers = false)
       : settings{0,           kMaxPayload,         UINT32_MAX, kSourceTimeout,
                  kGapTimeout, std::move(answered), large},
-        memory(memory_size),
+        memory(memory_size, kMaxFragment),
         source({.needs_triggers = needs_triggers}) {}
 
   /// Returns the number of discarded fragments.
@@ -39,9 +40,9 @@ struct TypedBuffer {
 
   Time now;
   BufferSettings settings;
-  Bytes memory;
+  BufferMemory memory;
   QueueSource source;
-  ChunkPool pool{memory, kMaxFragment, settings.get_slot_size()};
+  ChunkPool pool{memory.bytes, memory.layout, settings.get_slot_size()};
   ReleasedEvents released;
   RawFragmentQueue raw;
   FragmentBuffer buffer{settings, source, pool, released, raw, kRun, 0};

@@ -53,6 +53,24 @@ TEST_F(CreditIssuerTest, limit_bytes_until_acknowledgement_disconnection_or_expi
   EXPECT_THAT(grant_credits(), ElementsAre(1, 1));
 }
 
+TEST(CreditIssuerCostTest, expire_many_credits_with_linear_work) {
+  struct CountingTransport : RecordingTransport {
+    Time get_payload_progress_time(NodeId /*peer*/, Time /*now*/) override {
+      ++query_count;
+      return Time::min();
+    }
+    uint64_t query_count = 0;
+  } transport;
+  constexpr uint64_t kCreditCount = 2000;
+  CreditIssuer issuer(StorageConfig{}, transport);
+  for (uint64_t batch_id = 0; batch_id < kCreditCount; ++batch_id)
+    ASSERT_TRUE(issuer.handle_request(batch_id % 4, {batch_id, 256}, Time{}));
+  issuer.grant_credits({}, Time{});
+  ASSERT_THAT(transport.take_addressed_messages<WriteCredit>(), SizeIs(kCreditCount));
+  issuer.grant_credits({}, Time{} + 500ms);
+  EXPECT_THAT(transport.query_count, testing::AllOf(testing::Gt(0), testing::Le(2 * kCreditCount)));
+}
+
 TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
   request_credits(0, 500, WriteCreditRequest::kIncomplete);
   EXPECT_THAT(grant_credits(), SizeIs(4));

@@ -181,6 +181,33 @@ TEST(SurplusCopyTest, restore_damaged_copies_of_both_holders_from_the_relocated_
     EXPECT_EQ(cluster.read_published(node).count(key), node == 0 ? 0 : 1);
 }
 
+TEST(SurplusCopyTest, probe_many_surplus_copies_concurrently) {
+  constexpr EventNumber kBatchCount = 400;
+  StorageCluster cluster(
+      3, {.memory = 64 << 10, .reserved_space = 1 << 20, .segment_idle_time = 300ms});
+  cluster.commit(RunStart{.run = 1});
+  wait_until_settled(cluster);
+  Relocation relocation{.kept_node = 1, .old_node = 0, .new_node = 2};
+  for (EventNumber event = 0; event < kBatchCount; ++event) {
+    const BatchKey key{1, event, event + 1};
+    for (const uint16_t node : {0, 1}) ASSERT_TRUE(cluster.write_batch(node, key));
+    cluster.commit_outcome(key, {0, 1});
+    relocation.batches.push_back(key);
+  }
+  wait_until_settled(cluster);
+  cluster.kill_node(0);
+  cluster.commit_relocation(relocation);
+  wait_until_settled(cluster);
+  cluster.start_node(0);
+  size_t step_count = 0;
+  ASSERT_TRUE(cluster.run_until([&] {
+    ++step_count;
+    return cluster.is_settled() && cluster.list_files(0, ".tve").empty();
+  }));
+  EXPECT_LT(step_count, 1500);  // One disk job for each probe needs over 1,800 steps.
+  for (const uint16_t node : {1, 2}) EXPECT_EQ(cluster.read_published(node).size(), kBatchCount);
+}
+
 TEST(RetiredNodeTest, hand_over_batches_whose_holders_are_both_retired) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     StorageCluster cluster(5, {.memory = 64 << 10, .reserved_space = 1 << 20}, seed);

@@ -309,7 +309,7 @@ void StorageCluster::step_host(Host& host) {
   }
   for (ManualDiskQueue* queue : host.queues) {
     const bool stalled =
-        stall_disks || (host.id.index == stalled_maintenance_node && queue == host.queues.back());
+        stall_disks || (host.id.index == stalled_maintenance_node && queue == host.queues.at(3));
     if (!stalled && random_.draw_below(2) == 0) queue->run_job();
     if (random_.draw_below(2) == 0) called |= queue->run_completion(now_);
   }

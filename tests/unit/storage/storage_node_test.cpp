@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/file_replacement.h"
 #include "ledger/ledger_file.h"
@@ -265,6 +266,25 @@ TEST_F(StorageNodeTest, archive_after_restart_without_space_for_second_ledger_fi
       cluster.run_until([&] { return cluster.get_status(0).archived.sequence > sequence; }));
   MemoryFileSystem durable = cluster.get_disk(0).copy_durable_state();
   EXPECT_GT(durable.open_file(get_ledger_file_path(0), OpenMode::kReadOnly)->get_size(), file_size);
+}
+
+// Expected failure: a start writes the last ledger file again, which needs free space here.
+TEST_F(StorageNodeTest, archive_after_restart_on_nearly_full_copy_on_write_disk) {
+  cluster.commit_empty_entries(40);
+  expect_convergence();
+  cluster.kill_node(0);
+  MemoryFileSystem& disk = cluster.get_disk(0);
+  const uint64_t capacity_bytes = disk.capacity_bytes;
+  const size_t file_size = disk.get_files().at(get_ledger_file_path(0))->contents.size();
+  disk.capacity_bytes -= disk.get_free_bytes() - file_size / 2;
+  disk.is_copy_on_write = true;
+  const uint64_t sequence = cluster.get_status(1).archived.sequence;
+  cluster.start_node(0);
+  cluster.commit_empty_entries(1);
+  const auto has_archived = [&] { return cluster.get_status(0).archived.sequence > sequence; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_until(has_archived)), "has_archived");
+  disk.capacity_bytes = capacity_bytes;
+  EXPECT_TRUE(cluster.run_until(has_archived));
 }
 
 TEST_F(StorageNodeTest, repair_ledger_file_without_space_for_second_one) {

@@ -62,7 +62,9 @@ TEST_F(IoThreadTest, send_queued_frames_before_closing) {
 
 TEST_F(IoThreadTest, reject_frame_with_payload) {
   const Bytes payload(10);
-  ASSERT_TRUE(FrameWriter(remote.get()).write_frame(kType, {}, std::array{ByteView(payload)}));
+  FrameWriter writer(remote.get());
+  ASSERT_TRUE(writer.write_frame(kType, {}, std::array{ByteView(payload)}, {}));
+  ASSERT_TRUE(writer.flush());
   EXPECT_EQ(wait_for_end(), FrameReader::kMalformed);
 }
 

@@ -461,6 +461,52 @@ TEST_F(TcpTransportTest, name_address_and_both_versions_of_other_build_and_answe
                   fmt::format("at 127.0.0.1:[0-9]+ .*version=2, .*version={}", kWireVersion))));
 }
 
+TEST_F(TcpTransportTest, name_peer_of_earlier_wire_version) {
+  start_listener();
+  Bytes body = encode(config.cluster.name);
+  Encoder(body).write(kDialerId);
+  FrameHeader header = make_frame_header(MessageType::kHello, body, 0);
+  header.version = 5;
+  header.checksum = compute_crc32c(body, compute_crc32c(view_object(header).subspan(4)));
+  const FileDescriptor client = open_socket();
+  write_bytes(client, view_object(header));
+  write_bytes(client, body);
+  wait_for_close(client);
+  const auto refusals = listener->transport.list_refused_peers(get_monotonic_time());
+  ASSERT_EQ(refusals.size(), 1);
+  EXPECT_THAT(refusals[0].reason, testing::HasSubstr("filter:0 has a build of wire version 5"));
+}
+
+TEST_F(TcpTransportTest, admit_only_builds_that_share_a_cluster_version) {
+  Admission admission(config, kListenerId);
+  const auto find_refusal = [&](int oldest_version, int newest_version, bool has_further_key) {
+    NodeProfile profile = Admission(config, kDialerId).get_profile(kListenerId.role);
+    profile.build = {"other", static_cast<uint16_t>(oldest_version),
+                     static_cast<uint16_t>(newest_version)};
+    if (has_further_key) profile.settings.push_back({"trigger.added", "1"});
+    return admission.admit_peer(kDialerId, profile, false);
+  };
+  const int newest = kNewestClusterVersion;
+  EXPECT_EQ(find_refusal(newest, newest, false), "");
+  EXPECT_EQ(find_refusal(newest, newest + 1, true), "");
+  EXPECT_EQ(find_refusal(kOldestClusterVersion - 1, kOldestClusterVersion, false), "");
+  EXPECT_THAT(find_refusal(newest, newest, true), testing::HasSubstr("trigger.added=1"));
+  EXPECT_THAT(find_refusal(newest + 1, newest + 2, false),
+              testing::StartsWith("filter:0 has build other with cluster versions"));
+  EXPECT_THAT(find_refusal(1, kOldestClusterVersion - 1, false),
+              testing::StartsWith("filter:0 has build other with cluster versions 1 to"));
+}
+
+TEST_F(TcpTransportTest, disconnect_and_refuse_peer_below_required_version) {
+  connect_nodes();
+  ASSERT_NE(dialer->transport.find_build(kListenerId), nullptr);
+  EXPECT_EQ(*dialer->transport.find_build(kListenerId), *dialer->transport.find_build(kDialerId));
+  listener->transport.require_version(kNewestClusterVersion + 1);
+  wait_until([&] { return !dialer->transport.list_refused_peers(get_monotonic_time()).empty(); });
+  EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect"));
+  EXPECT_EQ(listener->transport.find_build(kDialerId), nullptr);
+}
+
 TEST_F(TcpTransportTest, offer_datagram_path_for_each_connection) {
   connect_nodes();
   const auto has_path = [&] {

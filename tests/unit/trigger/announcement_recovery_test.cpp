@@ -30,6 +30,17 @@ TEST(AnnouncementRecovery, substitute_stamps_that_follow_any_released_ones) {
               ElementsAre(kUnknownTriggerType, 7, kUnknownTriggerType, kUnknownTriggerType));
 }
 
+TEST(AnnouncementRecovery, substitute_no_stamp_below_a_decided_event) {
+  AnnouncementRecovery recovery(0, true);
+  recovery.add_span({.events = {0, 4}, .last_time = 1000ns});
+  recovery.finish_waiting(0);
+  const std::vector<TriggerSpan> spans = recovery.take_spans({.below = 3, .undecided = {{1, 2}}});
+  ASSERT_EQ(spans.size(), 2);
+  EXPECT_EQ(spans[0].events, (EventInterval{0, 3}));
+  EXPECT_TRUE(spans[0].times.empty());
+  EXPECT_THAT(spans[1].times, ElementsAre(999ns));
+}
+
 TEST(AnnouncementRecovery, prefer_substitute_to_the_trigger_that_it_replaced) {
   AnnouncementRecovery recovery(0, true);
   recovery.add_span({.events = {0, 1}, .last_time = 1000ns});

@@ -8,7 +8,7 @@ namespace {
 /// Counts the triggers that one readout gets, and those that a batch skips.
 class BroadcasterTest : public testing::Test, public Transport {
  protected:
-  void SetUp() override { broadcaster.query_readouts(1, {}, {}); }
+  void SetUp() override { broadcaster.query_readouts(1, 1, {}, {}); }
 
   void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
                   std::span<const ByteView> /*payload*/) override {
@@ -106,9 +106,33 @@ TEST_F(BroadcasterTest, probe_a_readout_while_its_heartbeat_is_overdue) {
   check_for(1ms);
 }
 
+TEST_F(BroadcasterTest, pace_broadcasts_of_fired_triggers_by_their_duration) {
+  settings.source_count = 400;
+  Broadcaster wide(settings, *this, triggers);
+  wide.query_readouts(1, 1, {}, {});
+  for (SourceId source = 0; source < settings.source_count; ++source)
+    wide.handle_credit(source, {.run = 1, .limit = 100}, {});
+  // Returns the wait for the next broadcast, after a credit of the last readout at `delay`.
+  auto measure_interval = [&, start = Time{}, end = EventNumber{}](
+                              bool has_fired, bool is_confirmed, Duration delay) mutable {
+    start += 1s;
+    add_triggers({end, end + 2});
+    wide.set_progress(end + 1, has_fired ? end + 1 : 0, 0ns);
+    wide.send_triggers(start);
+    wide.handle_credit(399, {.run = 1, .next_event = is_confirmed ? end + 1 : 0, .limit = 100},
+                       start + delay);
+    wide.set_progress(end += 2, 0, 0ns);
+    return wide.send_triggers(start + delay) - start;
+  };
+  EXPECT_EQ(measure_interval(true, true, 3ms), 6ms);
+  EXPECT_EQ(measure_interval(true, true, 30ms), 40ms);
+  EXPECT_EQ(measure_interval(true, false, 3ms), 40ms);
+  EXPECT_EQ(measure_interval(false, true, 3ms), 40ms);
+}
+
 TEST_F(BroadcasterTest, ignore_credit_from_before_a_resync) {
   broadcaster.handle_credit(0, {.run = 1, .limit = 20}, {});
-  broadcaster.query_readouts(1, {.resync_count = 1}, {});
+  broadcaster.query_readouts(1, 1, {.resync_count = 1}, {});
   broadcaster.handle_credit(0, {.run = 1, .limit = 21}, {});
   EXPECT_FALSE(broadcaster.get_limit().end_event);
   broadcaster.handle_credit(0, {.run = 1, .limit = 22, .resync_count = 1}, {});

@@ -112,7 +112,7 @@ TEST(ChunkBuilder, keep_the_live_time_of_a_reading_for_its_last_triggers) {
   }
 }
 
-TEST(ChunkBuilder, keep_a_pause_between_the_triggers_of_one_reading) {
+TEST(ChunkBuilder, keep_only_the_proven_part_of_a_pause_inside_one_reading) {
   for (const bool has_lost_records : {false, true}) {
     PauseClassifier classifier;
     ChunkBuilder builder(
@@ -133,12 +133,10 @@ TEST(ChunkBuilder, keep_a_pause_between_the_triggers_of_one_reading) {
     TriggerInterval total;
     for (const TriggerChunk& chunk : classifier.take_chunks({.pauses = {{2300ms, 6300ms}}}))
       total.extend(chunk.interval);
-    // The live time of the lost records, 1.8 s, may lie in the pause.
-    EXPECT_NEAR(to_seconds(total.paused_time), has_lost_records ? 2.2 : 4,
-                has_lost_records ? 0.02 : 0);
+    // The live time, 2.5 s, may lie in the pause of 4 s.
+    EXPECT_EQ(total.paused_time, 1500ms);
     ASSERT_EQ(total.dead_times.size(), 1);
-    EXPECT_EQ(total.dead_times[0].cause,
-              has_lost_records ? BusyCause(BusyCause::kUnmeasured) : kTriggerId);
+    EXPECT_EQ(total.dead_times[0].cause, BusyCause(BusyCause::kUnmeasured));
     EXPECT_EQ(total.paused_time + total.dead_times[0].duration, 4400ms);
   }
 }

@@ -123,6 +123,19 @@ TEST_F(ReadingCheckerTest, accept_every_trigger_although_process_and_link_stall)
   EXPECT_EQ(clock_lead, 0ns);
 }
 
+TEST_F(ReadingCheckerTest, delay_only_a_block_that_begins_at_an_unexpected_time) {
+  for (const Duration length : {10s, 3s}) {
+    const int64_t start_ns = accepted.luminosity_block_start_ns + length.count();
+    run_for(Duration(start_ns - hardware.counters.time_ns));
+    hardware.counters.luminosity_block_start_ns = start_ns;
+    const uint32_t block = ++hardware.counters.luminosity_block;
+    run_for(2ms);
+    EXPECT_EQ(accepted.luminosity_block == block, length == settings.luminosity_block);
+    run_for(20ms);
+    EXPECT_EQ(accepted.luminosity_block, block);
+  }
+}
+
 TEST_F(ReadingCheckerTest, keep_run_clock_while_one_time_value_is_wrong_in_several_readings) {
   for (Duration* error : {&clock_error, &time_error}) {
     for (int bit = 19; bit < 30; ++bit) {

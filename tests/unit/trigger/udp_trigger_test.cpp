@@ -53,5 +53,34 @@ TEST(UdpTrigger, RepeatNoStartAfterHealthPollReadsAcknowledgement) {
   EXPECT_EQ(receive_command(detector, peer).operation, Operation::kResume);
 }
 
+TEST(UdpTrigger, AcknowledgeTransitionWhoseRecordsNeedContinuation) {
+  const UdpSocket detector;
+  const uint16_t port = detector.bind_address(parse_address("127.0.0.1", 0));
+  const std::string parameters = nlohmann::json{{"port", port}}.dump();
+  UdpTrigger trigger(talvik_trigger_context{.parameters = parameters.c_str()});
+  const talvik_trigger_counters counters{};
+  const talvik_trigger_transition resume{.kind = TALVIK_TRANSITION_RESUME,
+                                         .sequence = 1,
+                                         .fencing_token = 1,
+                                         .run_id = 7,
+                                         .counters = &counters};
+  ASSERT_EQ(trigger.apply_transition(resume, 0), TALVIK_PENDING);
+  sockaddr_in peer{};
+  Status status{.fencing_token = 1,
+                .serial = receive_command(detector, peer).serial,
+                .run_id = 7,
+                .luminosity_block_ns = 1000,
+                .next_event = 2,
+                .record_count = 1};
+  detector.send_datagram(peer, &status, status.get_size());
+  status.serial = 0;
+  status.first_record = 1;
+  detector.send_datagram(peer, &status, status.get_size());
+  for (int elapsed_ms = 0; trigger.apply_transition(resume, 0) != TALVIK_OK; ++elapsed_ms) {
+    ASSERT_LT(elapsed_ms, kTimeoutMs);
+    poll(nullptr, 0, 1);
+  }
+}
+
 }  // namespace
 }  // namespace udp_detector

@@ -10,7 +10,10 @@ namespace talvik {
 namespace {
 
 constexpr size_t kChunkSize = 256 << 10;
-constexpr size_t kBufferSize = 4 << 20;
+/// Fits the L2 cache, from which the kernel then copies it.
+constexpr size_t kBufferSize = 2 * kChunkSize;
+/// From this size on, a copy costs more than a call of the library.
+constexpr size_t kMinUnbufferedSize = kChunkSize;
 
 void check_result(int64_t result, const char* operation) {
   if (result >= 0) return;
@@ -31,6 +34,8 @@ hid_t create_file(const std::filesystem::path& path) {
   const Hdf5Handle access(H5Pcreate(H5P_FILE_ACCESS), "H5Pcreate");
   check_result(H5Pset_libver_bounds(access.get(), H5F_LIBVER_V18, H5F_LIBVER_V18),
                "H5Pset_libver_bounds");
+  // Without a chunk cache and fill values, rows go from the caller's buffer to the file.
+  check_result(H5Pset_cache(access.get(), 0, 0, 0, 0), "H5Pset_cache");
   const hid_t file = H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.get());
   check_result(file, "H5Fcreate");  // Closing `access` clears the error stack.
   return file;
@@ -52,6 +57,7 @@ hid_t create_dataset(hid_t file, const char* path, hid_t type, hsize_t width) {
   const Hdf5Handle layout(H5Pcreate(H5P_DATASET_CREATE), "H5Pcreate");
   check_result(H5Pset_create_intermediate_group(link.get(), 1), "H5Pset_create_intermediate_group");
   check_result(H5Pset_chunk(layout.get(), get_rank(width), chunk.data()), "H5Pset_chunk");
+  check_result(H5Pset_fill_time(layout.get(), H5D_FILL_TIME_NEVER), "H5Pset_fill_time");
   return H5Dcreate2(file, path, type, space.get(), link.get(), layout.get(), H5P_DEFAULT);
 }
 
@@ -74,7 +80,10 @@ void Hdf5Handle::close_object(const char* operation) {
   check_result(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID)), operation);
 }
 
-Hdf5File::Hdf5File(const std::filesystem::path& path) : file_(create_file(path), "H5Fcreate") {}
+Hdf5File::Hdf5File(const std::filesystem::path& path)
+    : file_(create_file(path), "H5Fcreate"), descriptor_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+  check_system_call(static_cast<bool>(descriptor_), "open " + path.string());
+}
 
 void Hdf5File::write_attribute(const char* name, int64_t value) const {
   write_typed_attribute(get(), name, H5T_NATIVE_INT64, {H5Screate(H5S_SCALAR), "H5Screate"},
@@ -101,6 +110,12 @@ void Hdf5File::write_texts(const char* name, const Hdf5Handle& space,
   write_typed_attribute(get(), name, type.get(), space, texts);
 }
 
+void Hdf5File::start_write_back() {
+  hsize_t size = 0;
+  check_result(H5Fget_filesize(get(), &size), "H5Fget_filesize");
+  write_back_.advance_to(descriptor_.get(), size);
+}
+
 void Hdf5File::finish_file() {
   check_result(H5Fflush(get(), H5F_SCOPE_GLOBAL), "H5Fflush");
   file_.close_object("H5Fclose");
@@ -112,6 +127,10 @@ Hdf5Column::Hdf5Column(const Hdf5File& file, const char* path, hid_t type, size_
       dataset_(create_dataset(file.get(), path, type, width), "H5Dcreate2") {}
 
 void Hdf5Column::append_bytes(std::span<const std::byte> bytes) {
+  if (bytes.size() >= kMinUnbufferedSize) {
+    flush_rows();
+    return write_rows(bytes);
+  }
   buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
   if (buffer_.size() >= kBufferSize) flush_rows();
 }
@@ -123,9 +142,13 @@ void Hdf5Column::finish_column() {
 }
 
 void Hdf5Column::flush_rows() {
-  if (buffer_.empty()) return;
+  if (!buffer_.empty()) write_rows(buffer_);
+  buffer_.clear();
+}
+
+void Hdf5Column::write_rows(std::span<const std::byte> bytes) {
   const std::array<hsize_t, 2> start = {row_count_, 0};
-  const std::array<hsize_t, 2> count = {buffer_.size() / get_row_size(type_, width_), width_};
+  const std::array<hsize_t, 2> count = {bytes.size() / get_row_size(type_, width_), width_};
   row_count_ += count[0];
   const std::array<hsize_t, 2> size = {row_count_, width_};
   check_result(H5Dset_extent(dataset_.get(), size.data()), "H5Dset_extent");
@@ -136,9 +159,8 @@ void Hdf5Column::flush_rows() {
                                    count.data(), nullptr),
                "H5Sselect_hyperslab");
   check_result(
-      H5Dwrite(dataset_.get(), type_, memory.get(), target.get(), H5P_DEFAULT, buffer_.data()),
+      H5Dwrite(dataset_.get(), type_, memory.get(), target.get(), H5P_DEFAULT, bytes.data()),
       "H5Dwrite");
-  buffer_.clear();
 }
 
 }  // namespace talvik

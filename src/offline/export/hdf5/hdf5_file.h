@@ -8,6 +8,9 @@
 #include <span>
 #include <vector>
 
+#include "base/system.h"
+#include "base/write_back.h"
+
 namespace talvik {
 
 /// Owns any kind of HDF5 identifier.
@@ -32,6 +35,8 @@ class Hdf5File {
   explicit Hdf5File(const std::filesystem::path& path);
 
   hid_t get() const { return file_.get(); }
+  /// Lets the disk write what the file has so far, without waiting.
+  void start_write_back();
   void write_attribute(const char* name, int64_t value) const;
   void write_attribute(const char* name, const std::string& text) const;
   void write_attribute(const char* name, const std::vector<std::string>& texts) const;
@@ -42,6 +47,8 @@ class Hdf5File {
   void write_texts(const char* name, const Hdf5Handle& space, const char* const* texts) const;
 
   Hdf5Handle file_;
+  FileDescriptor descriptor_;  ///< For `write_back_`.
+  WriteBack write_back_;
 };
 
 /// A dataset that grows along its first dimension.
@@ -66,6 +73,7 @@ class Hdf5Column {
 
  private:
   void flush_rows();
+  void write_rows(std::span<const std::byte> bytes);
 
   hid_t type_;
   hsize_t width_;

@@ -37,19 +37,20 @@ void write_attributes(const Hdf5File& file, const RunReader& run) {
                        std::vector<std::string>{"rejected", "accepted", "incomplete"});
 }
 
-/// The stored events whose outcome has any flag, in order, with those flags.
+/// The stored events whose outcome has a flag other than kReduced, in order, with their flags.
 using EventFlags = std::vector<std::pair<uint64_t, uint8_t>>;
 
 /// `event_flags` is unset without outcomes. These take precedence over an older stream file.
 uint8_t get_event_flags(const std::optional<EventFlags>& event_flags, const StoredEvent& event) {
-  const uint8_t error_flag = event.selection_error ? OutcomeColumns::kSelectionError : 0;
-  if (!event_flags) return error_flag | event.timing_flags;
+  const uint8_t flags = (event.selection_error ? OutcomeColumns::kSelectionError : 0) |
+                        (event.outcome == OutcomeKind::kRejected ? OutcomeColumns::kReduced : 0);
+  if (!event_flags) return flags | event.timing_flags;
   const auto found =
       std::ranges::lower_bound(*event_flags, event.event, {}, &EventFlags::value_type::first);
-  return found != event_flags->end() && found->first == event.event ? found->second : error_flag;
+  return found != event_flags->end() && found->first == event.event ? found->second : flags;
 }
 
-uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader, EventFlags& event_flags) {
+uint64_t write_outcomes(Hdf5File& file, OutcomeReader& reader, EventFlags& event_flags) {
   Hdf5Column event(file, "outcomes/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "outcomes/outcome", H5T_NATIVE_UINT8);
   Hdf5Column flags(file, "outcomes/flags", H5T_NATIVE_UINT8);
@@ -69,8 +70,11 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader, EventFlags&
     block.append_values(rows.luminosity_block);
     type.append_values(rows.trigger_type);
     count += rows.event.size();
+    file.start_write_back();
     for (size_t row = 0; row < rows.event.size(); ++row) {
-      if (rows.flags[row] != 0 && OutcomeKind{rows.outcome[row]} != OutcomeKind::kRejected)
+      const bool is_whole = OutcomeKind{rows.outcome[row]} != OutcomeKind::kRejected;
+      const bool is_reduced = (rows.flags[row] & OutcomeColumns::kReduced) != 0;
+      if ((is_whole || is_reduced) && (rows.flags[row] & ~OutcomeColumns::kReduced) != 0)
         event_flags.emplace_back(rows.event[row], rows.flags[row]);
     }
   }
@@ -89,7 +93,7 @@ hid_t get_column_type() {
 }
 
 void write_luminosity_blocks(const Hdf5File& file, const RunReader& run) {
-  const std::vector<LuminosityBlockRow> blocks = run.read_block_rows();
+  const std::vector<LuminosityBlockEntry> blocks = run.read_block_entries();
   for (const auto& [type, dead_times_ns] : collect_type_dead_times(blocks)) {
     Hdf5Column column(file, fmt::format("type_dead_time_ns/{}", type).c_str(), H5T_NATIVE_INT64);
     column.append_values(dead_times_ns);
@@ -169,7 +173,7 @@ class EventDetails {
   uint64_t data_size_ = 0;
 };
 
-uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_count,
+uint64_t write_events(Hdf5File& file, EventReader& reader, size_t source_count,
                       const std::optional<EventFlags>& event_flags) {
   Hdf5Column number(file, "events/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "events/outcome", H5T_NATIVE_UINT8);
@@ -200,6 +204,7 @@ uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_c
     offset.append_values(offsets);
     size.append_values(sizes);
     details.add_event(count, *event);
+    file.start_write_back();
   }
   details.finish_tables();
   for (Hdf5Column* column : {&number, &outcome, &flags, &paths, &time, &offset, &size, &data}) {

@@ -16,8 +16,8 @@ struct ExportCounts {
   uint64_t event_count = 0;
 };
 
-/// Writes the HDF5 layout of docs/data-access.md. `options.output` appears only when it is
-/// complete. Throws InputError if it exists or cannot be created.
+/// Writes the HDF5 layout of docs/reference/data-access.md. `options.output` appears only when it
+/// is complete. Throws InputError if it exists or cannot be created.
 ExportCounts export_run(const RunReader& run, const ExportOptions& options);
 
 }  // namespace talvik

@@ -23,9 +23,14 @@ void check_against_outcome(const BatchView& batch, const BlockOutcome& outcome) 
            event.header.flags == kept.flags && event.header.paths == kept.paths &&
            std::ranges::equal(event.trailer.high_paths, kept.high_paths);
   };
-  if (!std::ranges::equal(outcome.kept, batch.events, matches)) {
-    throw std::runtime_error("the batch contradicts the ledger");
+  // A reader may know only some parts of a KeptEvents.
+  bool is_equal = outcome.batch_events || outcome.kept.size() == batch.events.size();
+  auto event = batch.events.begin();
+  for (const KeptEvent& kept : outcome.kept) {
+    event = std::find_if(event, batch.events.end(), std::bind_front(matches, std::cref(kept)));
+    is_equal &= event != batch.events.end();
   }
+  if (!is_equal) throw std::runtime_error("the batch contradicts the ledger");
 }
 
 }  // namespace
@@ -122,7 +127,7 @@ FetchedBatch BatchFinder::try_every_copy(const BlockOutcome& outcome) {
   return {
       .failure = fmt::format(
           "run={}: the kept events from {} to {} have no good copy on storage nodes {} and {}{}",
-          outcome.run, outcome.first_event, outcome.first_event + outcome.event_count - 1,
+          outcome.run, outcome.get_batch_events().first, outcome.get_batch_events().end - 1,
           outcome.storage_nodes[0], outcome.storage_nodes[1], failures)};
 }
 
@@ -158,11 +163,11 @@ void BatchFinder::Catalog::read_batches(const std::vector<Request>& requests) {
 
 std::optional<BatchLocation> BatchFinder::Catalog::locate_batch(const BlockOutcome& outcome,
                                                                 bool refresh) {
-  for (const SegmentFile& file : find_segments(outcome.first_event, refresh)) {
+  const EventNumber first_event = outcome.get_batch_events().first;
+  for (const SegmentFile& file : find_segments(first_event, refresh)) {
     const Entries entries = load_entries(file);
-    auto entry =
-        std::ranges::lower_bound(*entries, outcome.first_event, {}, &SegmentEntry::first_event);
-    for (; entry != entries->end() && entry->first_event == outcome.first_event; ++entry) {
+    auto entry = std::ranges::lower_bound(*entries, first_event, {}, &SegmentEntry::first_event);
+    for (; entry != entries->end() && entry->first_event == first_event; ++entry) {
       if (entry->batch_id == outcome.batch_id) return BatchLocation{file.name, *entry};
     }
   }
@@ -172,7 +177,8 @@ std::optional<BatchLocation> BatchFinder::Catalog::locate_batch(const BlockOutco
 std::optional<BatchLocation> BatchFinder::Catalog::locate_staged_batch(
     const BlockOutcome& outcome) {
   const std::lock_guard lock(mutex_);
-  for (auto [next, end] = staged_batches_.equal_range(outcome.first_event); next != end; ++next) {
+  for (auto [next, end] = staged_batches_.equal_range(outcome.get_batch_events().first);
+       next != end; ++next) {
     const StagedBatch& batch = next->second;
     if (batch.entry.batch_id == outcome.batch_id)
       return BatchLocation{batch.get_segment_name(), batch.entry};

@@ -1,11 +1,16 @@
 #include "offline/reader/events/event_reader.h"
 
+#include <utility>
+
 #include "offline/reader/events/event_context.h"
 #include "offline/reader/outcomes/kept_outcome_stream.h"
 #include "offline/reader/run_state.h"
 
 namespace talvik {
 namespace {
+
+/// A task grows by up to this size to end all its batches, which the next one would read again.
+constexpr uint64_t kMaxTaskExcessBytes = 8 << 20;
 
 /// Returns what the ledger says about the event.
 StoredEvent describe_kept_event(const DecidedBlock& block, const KeptEvent& kept) {
@@ -15,20 +20,22 @@ StoredEvent describe_kept_event(const DecidedBlock& block, const KeptEvent& kept
           .selected = was_selection_run(block.get_missing_ranges(kept.index)),
           .selection_error = (kept.flags & kEventSelectionError) != 0,
           .paths = kept.paths,
-          .path_indices = kept.get_paths()};
+          .path_indices = kept.get_paths(),
+          .reduced = kept.is_reduced()};
 }
 
-StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
-                         uint16_t source_count) {
-  const auto index = static_cast<uint32_t>(view.header.event - block.outcome.first_event);
-  StoredEvent event = describe_kept_event(block, *find_kept_event(block.outcome, index));
-  event.missing_sources = list_missing_sources(view, source_count);
+StoredEvent create_event(const DecidedBlock& block, const KeptEvent& kept,
+                         const StoredEventView& view, uint16_t source_count) {
+  StoredEvent event = describe_kept_event(block, kept);
+  event.missing_sources = kept.is_reduced() ? list_sources(block.get_missing_ranges(kept.index))
+                                            : list_missing_sources(view, source_count);
+  if (const std::optional<Duration> time = view.get_trigger_time())
+    event.trigger_time_ns = time->count();
   for (const ProductView& product : view.trailer.products)
     event.products.push_back({std::string(product.name), product.data});
   set_event_context(event, view.trailer.context);
   event.fragments.resize(source_count);
   for (const FragmentHeader* fragment : view.fragments) {
-    event.trigger_time_ns = fragment->trigger_time_ns;
     event.fragments[fragment->source] = {reinterpret_cast<const uint8_t*>(fragment + 1),
                                          fragment->payload_size};
   }
@@ -41,19 +48,31 @@ bool contains_event(EventSpan span, EventNumber event) {
 
 std::deque<ReadResult> read_events(BatchFinder& finder, const std::vector<DecidedBlock>& blocks,
                                    EventSpan span) {
-  std::vector<const BlockOutcome*> outcomes(blocks.size());
-  std::ranges::transform(blocks, outcomes.begin(), [](auto& block) { return &block.outcome; });
-  const std::vector<FetchedBatch> batches = finder.fetch_batches(outcomes);
+  std::map<BatchKey, size_t> batch_indices;
+  std::deque<BlockOutcome> joined_outcomes;
+  std::vector<const BlockOutcome*> outcomes;
+  for (const DecidedBlock& block : blocks) {
+    const auto [entry, is_new] =
+        batch_indices.emplace(block.outcome.get_batch_key(), outcomes.size());
+    if (is_new) outcomes.push_back(&joined_outcomes.emplace_back());
+    add_batch_part(joined_outcomes[entry->second], block.outcome);
+  }
+  std::vector<FetchedBatch> batches = finder.fetch_batches(outcomes);
   std::deque<ReadResult> results;
-  for (size_t index = 0; index < batches.size(); ++index) {
-    const FetchedBatch& batch = batches[index];
+  for (const DecidedBlock& block : blocks) {
+    FetchedBatch& batch = batches[batch_indices.at(block.outcome.get_batch_key())];
     if (!batch.memory) {
-      results.emplace_back(std::runtime_error(batch.failure));
+      // The first part of the batch reports the failure.
+      if (!batch.failure.empty())
+        results.emplace_back(std::runtime_error(std::exchange(batch.failure, {})));
       continue;
     }
-    for (const StoredEventView& view : batch.view.events) {
-      if (!contains_event(span, view.header.event)) continue;
-      StoredEvent event = create_event(blocks[index], view, batch.view.header.source_count);
+    auto view = std::ranges::lower_bound(batch.view.events, block.outcome.first_event, {},
+                                         [](const auto& event) { return event.header.event; });
+    for (const KeptEvent& kept : block.outcome.kept) {
+      while (view->header.event < block.outcome.first_event + kept.index) ++view;
+      if (!contains_event(span, view->header.event)) continue;
+      StoredEvent event = create_event(block, kept, *view, batch.view.header.source_count);
       event.memory = batch.memory;
       results.emplace_back(std::move(event));
     }
@@ -155,11 +174,14 @@ class StoredRunPlanner {
 ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
                           uint16_t source_count, uint64_t size_bytes) {
   std::vector<DecidedBlock> blocks;
-  for (uint64_t size = 0; size < size_bytes;) {
+  EventNumber batch_end = 0;
+  for (uint64_t size = 0; size < size_bytes || (size < size_bytes + kMaxTaskExcessBytes &&
+                                                blocks.back().get_end_event() < batch_end);) {
     std::optional<DecidedBlock> block = outcomes();
     if (!block) break;
     size += estimate_batch_size(block->outcome, source_count) +
             kEventOverheadBytes * block->outcome.kept.size();
+    batch_end = std::max(batch_end, block->outcome.get_batch_events().end);
     blocks.push_back(std::move(*block));
   }
   if (blocks.empty()) return {};

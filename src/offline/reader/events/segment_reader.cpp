@@ -1,6 +1,7 @@
 #include "offline/reader/events/segment_reader.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 
 #include <mutex>
 
@@ -12,6 +13,7 @@ namespace {
 /// Far above the index of any segment that a storage node writes.
 constexpr uint64_t kMaxIndexSize = 64 << 20;
 constexpr size_t kLargeReadSize = 256 << 10;
+constexpr size_t kHugePageSize = 2 << 20;
 constexpr size_t kMaxPooledCapacity = 8 << 20;
 
 [[noreturn]] void throw_defect(RunNumber run, const SegmentName& name, std::string_view defect) {
@@ -45,12 +47,16 @@ MutableByteView ReadBuffer::allocate_bytes(size_t size) {
   if (size > capacity_) {
     memory_.reset();
     // Untouched pages cost nothing, and let a buffer be reused for a somewhat larger read.
-    capacity_ = round_up(size, size < kLargeReadSize ? kSegmentAlignment : kMaxPooledCapacity);
-    memory_.reset(static_cast<uint8_t*>(std::aligned_alloc(kSegmentAlignment, capacity_)));
+    const bool is_large = size >= kLargeReadSize;
+    capacity_ = round_up(size, is_large ? kMaxPooledCapacity : kSegmentAlignment);
+    memory_.reset(static_cast<uint8_t*>(
+        std::aligned_alloc(is_large ? kHugePageSize : kSegmentAlignment, capacity_)));
     if (!memory_) {
       capacity_ = 0;
       throw std::bad_alloc();
     }
+    // A disk request holds few discontiguous pages, so huge pages give direct I/O larger requests.
+    if (is_large) madvise(memory_.get(), capacity_, MADV_HUGEPAGE);
   }
   return {memory_.get(), size};
 }

@@ -18,11 +18,12 @@ void visit_block_columns(const Visitor& visit) {
   visit("accepted", &LuminosityBlockInfo::accepted);
   visit("rejected", &LuminosityBlockInfo::rejected);
   visit("incomplete", &LuminosityBlockInfo::incomplete);
+  visit("reduced", &LuminosityBlockEntry::reduced);
   visit("live_time_ns", &LuminosityBlockDetails::live_time_ns);
   visit("uncertain_live_time_ns", &LuminosityBlockDetails::uncertain_live_time_ns);
   visit("uncertain_events", &LuminosityBlockDetails::uncertain_events);
-  visit("paused_vetoed", &LuminosityBlockRow::paused_vetoed);
-  visit("uncertain_vetoed", &LuminosityBlockRow::uncertain_vetoed);
+  visit("paused_vetoed", &LuminosityBlockEntry::paused_vetoed);
+  visit("uncertain_vetoed", &LuminosityBlockEntry::uncertain_vetoed);
   visit("selection_errors", &LuminosityBlockDetails::selection_errors);
   visit("selected_fraction", &LuminosityBlockDetails::selected_fraction);
   visit("quality_flags", &LuminosityBlockDetails::quality_flags);
@@ -38,7 +39,7 @@ void visit_path_columns(const Visitor& visit) {
 
 /// Returns a column with one value for each of `blocks`, for each trigger type that has dead time.
 inline std::map<uint16_t, std::vector<int64_t>> collect_type_dead_times(
-    const std::vector<LuminosityBlockRow>& blocks) {
+    const std::vector<LuminosityBlockEntry>& blocks) {
   std::map<uint16_t, std::vector<int64_t>> columns;
   for (size_t row = 0; row < blocks.size(); ++row) {
     for (const auto& [type, dead_time_ns] : blocks[row].type_dead_times_ns)

@@ -162,6 +162,9 @@ std::optional<ReferenceLuminosityBlock> find_reference_block(const RunIndex& run
   return create_reference_block(summary, quality);
 }
 
+// A reader asks for each block, and the text may have 768 KiB. Its keys are sorted.
+bool is_playback_run(std::string_view plugins) { return plugins.starts_with(R"({"playback":)"); }
+
 LuminosityBlockView get_block_view(const RunIndex& run, const RunMenu& menus, size_t index) {
   return {menus,
           run.luminosity_blocks.at(index),
@@ -169,7 +172,8 @@ LuminosityBlockView get_block_view(const RunIndex& run, const RunMenu& menus, si
           intersects(run.lost_blocks, {index, index + 1}),
           !run.block_qualities.empty(),
           run.trigger_details.get_block_vetoes(index),
-          find_reference_block(run, index)};
+          find_reference_block(run, index),
+          is_playback_run(run.start.plugins)};
 }
 
 uint32_t compute_quality_flags(const LuminosityBlockView& block,
@@ -191,6 +195,7 @@ uint32_t compute_quality_flags(const LuminosityBlockView& block,
     flags |= Details::kDeadTime;
   }
   if (has_unmeasured_time(interval)) flags |= Details::kUncertain;
+  if (block.is_playback) flags |= Details::kPlayback;
   if (block.has_lost_events) flags |= Details::kLostEvents;
   if (!block.quality) return flags | Details::kQualityUnknown;
   if (!block.has_error_count && conditions.max_error_fraction < 1)
@@ -207,17 +212,18 @@ uint32_t compute_quality_flags(const LuminosityBlockView& block,
   return flags;
 }
 
-LuminosityBlockRow create_block_row(const LuminosityBlockView& block,
-                                    const BlockConditions& conditions) {
+LuminosityBlockEntry create_block_row(const LuminosityBlockView& block,
+                                      const BlockConditions& conditions) {
   const LuminositySummary& summary = block.summary;
   const TriggerInterval& interval = summary.interval;
-  LuminosityBlockRow details{
-      {{interval.luminosity_block, interval.first_event, interval.end_event,
-        interval.start_time.count(), interval.end_time.count(), interval.paused_time.count(),
-        sum_dead_times(interval.dead_times).count(), interval.vetoed_count, summary.accepted,
-        summary.rejected, summary.incomplete}},
-      block.vetoes.paused_count,
-      block.vetoes.uncertain_count};
+  LuminosityBlockEntry details{
+      {{{interval.luminosity_block, interval.first_event, interval.end_event,
+         interval.start_time.count(), interval.end_time.count(), interval.paused_time.count(),
+         sum_dead_times(interval.dead_times).count(), interval.vetoed_count, summary.accepted,
+         summary.rejected, summary.incomplete}},
+       block.vetoes.paused_count,
+       block.vetoes.uncertain_count},
+      summary.reduced};
   details.live_time_ns = get_live_time(interval).count();
   for (const auto& [type, duration] : block.vetoes.type_dead_times)
     details.type_dead_times_ns[type] = duration.count();

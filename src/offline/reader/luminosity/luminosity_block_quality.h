@@ -36,15 +36,19 @@ struct LuminosityBlockView {
   bool has_error_count = true;   ///< False for a block from a run summary of version 1.
   LuminosityBlockVetoes vetoes;
   std::optional<ReferenceLuminosityBlock> reference;
+  bool is_playback = false;
 };
+
+/// `plugins` is RunStart::plugins.
+bool is_playback_run(std::string_view plugins);
 
 /// Returns the luminosity block `index` of `run`. The arguments must outlive the result.
 LuminosityBlockView get_block_view(const RunIndex& run, const RunMenu& menus, size_t index);
 
 /// Returns the flags of LuminosityBlockDetails.
 uint32_t compute_quality_flags(const LuminosityBlockView& block, const BlockConditions& conditions);
-LuminosityBlockRow create_block_row(const LuminosityBlockView& block,
-                                    const BlockConditions& conditions);
+LuminosityBlockEntry create_block_row(const LuminosityBlockView& block,
+                                      const BlockConditions& conditions);
 
 /// The first and the last of consecutive luminosity blocks.
 using LuminosityBlockRange = std::array<uint32_t, 2>;

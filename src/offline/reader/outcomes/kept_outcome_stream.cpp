@@ -51,6 +51,12 @@ void KeptOutcomeStream::read_entry() {
                                 if (outcome.run == run_)
                                   add_outcome(std::move(outcome), entry.previous.sequence + 1);
                               },
+                              [&](KeptEvents& kept) {
+                                if (kept.batch.run != run_) return;
+                                for_each_outcome(kept, [&](const BlockOutcome& part) {
+                                  add_outcome(part, entry.previous.sequence + 1);
+                                });
+                              },
                               [&](RejectedEvents& rejected) {
                                 if (rejected.run == run_)
                                   add_intervals(decided_, rejected.unpack_intervals());

@@ -41,9 +41,11 @@ class LedgerOutcomeReader final : public OutcomeReader {
     const TriggerTime& time = times_[index];
     const std::optional<Duration> latency = block_->get_latency(time);
     const bool error = kept != nullptr && (kept->flags & kEventSelectionError) != 0;
+    const bool is_reduced = kept != nullptr && kept->is_reduced();
     columns.event.push_back(event);
     columns.outcome.push_back(static_cast<uint8_t>(get_outcome_kind(kept)));
     columns.flags.push_back((error ? OutcomeColumns::kSelectionError : 0) |
+                            (is_reduced ? OutcomeColumns::kReduced : 0) |
                             block_->get_timing_flags(time));
     columns.trigger_type.push_back(time.type);
     columns.paths.push_back(kept != nullptr ? kept->paths : 0);

@@ -16,7 +16,7 @@ bool has_valid_indices(const BlockOutcome& outcome) {
     return uint64_t{range.first_index} + range.count <= outcome.event_count &&
            range.reason <= MissingReason::kDesynchronized;
   };
-  return outcome.event_count > 0 && outcome.event_count <= kMaxBlockEvents &&
+  return outcome.event_count > 0 && outcome.get_batch_events().count_events() <= kMaxBlockEvents &&
          std::ranges::all_of(outcome.missing, is_in_block);
 }
 
@@ -71,6 +71,11 @@ std::vector<DecidedBlock> CommitStream::read_blocks(ErrorList& errors) {
       });
       if (const auto* block = std::get_if<LuminosityBlock>(&record); block && block->run == run_) {
         pending_closed_below_ = block->interval.end_event;
+      }
+      if (const auto* timings = std::get_if<EventTimings>(&record);
+          timings && timings->run == run_) {
+        for (const auto [upper_bound, count] : timings->overheads)
+          overhead_.add_sample(1us * upper_bound, count);
       }
     }
   }
@@ -154,6 +159,24 @@ std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIn
   return std::nullopt;
 }
 
+std::optional<LateEvent> find_late_event(const Ledger& ledger, const RunIndex& run,
+                                         EventNumber event, uint64_t sequence) {
+  ErrorList errors;
+  for (LedgerCursor cursor(ledger, sequence + 1); cursor.get_next_sequence() <= run.end_sequence;) {
+    const std::optional<LedgerEntry> entry = cursor.read_entry_or_skip(errors);
+    // An earlier release wrote no timings, and the search would read the whole run.
+    if (!entry || entry->version < EventTimings::kFirstLedgerVersion) break;
+    for (const LedgerRecord& record : entry->records) {
+      const auto* timings = std::get_if<EventTimings>(&record);
+      if (timings == nullptr) continue;
+      const auto late = std::ranges::find(timings->late_events, event, &LateEvent::event);
+      if (timings->run != run.start.run || late == timings->late_events.end()) return std::nullopt;
+      return *late;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<uint32_t> find_luminosity_block(const RunIndex& run, EventNumber event) {
   const auto block = std::ranges::partition_point(
       run.luminosity_blocks,
@@ -163,7 +186,7 @@ std::optional<uint32_t> find_luminosity_block(const RunIndex& run, EventNumber e
 }
 
 OutcomeKind get_outcome_kind(const KeptEvent* kept) {
-  if (kept == nullptr) return OutcomeKind::kRejected;
+  if (kept == nullptr || kept->is_reduced()) return OutcomeKind::kRejected;
   return (kept->flags & kEventIncomplete) != 0 ? OutcomeKind::kIncomplete : OutcomeKind::kAccepted;
 }
 
@@ -195,9 +218,7 @@ bool was_selection_run(const std::vector<MissingRange>& missing) {
 }
 
 uint64_t estimate_batch_size(const BlockOutcome& outcome, uint16_t source_count) {
-  const uint64_t event_size =
-      outcome.payload_bytes / outcome.event_count + source_count * sizeof(FragmentHeader);
-  return event_size * outcome.kept.size();
+  return estimate_kept_bytes(outcome, source_count * sizeof(FragmentHeader));
 }
 
 }  // namespace talvik

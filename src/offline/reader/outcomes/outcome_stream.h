@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/latency_histogram.h"
 #include "offline/reader/events/reorder_buffer.h"
 #include "offline/reader/ledger.h"
 #include "offline/reader/luminosity/trigger_stream.h"
@@ -57,6 +58,8 @@ class CommitStream {
   std::vector<DecidedBlock> read_blocks(ErrorList& errors);
   /// No later outcome may decide an event below this one: a luminosity block has closed it.
   EventNumber get_closed_below() const { return closed_below_; }
+  /// Of the entries so far.
+  const LatencyHistogram& get_overhead() const { return overhead_; }
 
  private:
   LedgerCursor cursor_;
@@ -67,6 +70,7 @@ class CommitStream {
   EventNumber closed_below_ = 0;
   EventNumber pending_closed_below_ = 0;
   std::vector<DecidedBlock> untimed_blocks_;
+  LatencyHistogram overhead_;
 };
 
 /// Yields the outcomes of one run in event order, each event at most once. It buffers only the
@@ -83,6 +87,7 @@ class OutcomeStream {
   std::optional<DecidedBlock> read_block();
   /// The event after the last one that has been returned.
   EventNumber get_next_event() const { return next_event_; }
+  const LatencyHistogram& get_overhead() const { return commits_.get_overhead(); }
 
  private:
   void fill_buffer();
@@ -102,6 +107,10 @@ class OutcomeStream {
 /// Returns the outcome that contains `event`, if there is one. It reads O(log n) ledger files.
 std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
                                                EventNumber event);
+
+/// Returns the stages of `event`, whose outcome is in the entry `sequence`, if the ledger has them.
+std::optional<LateEvent> find_late_event(const Ledger& ledger, const RunIndex& run,
+                                         EventNumber event, uint64_t sequence);
 
 /// Returns the closed luminosity block of `run` that contains `event`, if there is one.
 std::optional<uint32_t> find_luminosity_block(const RunIndex& run, EventNumber event);

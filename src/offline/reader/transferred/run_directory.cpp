@@ -43,6 +43,18 @@ std::optional<T> read_document(const fs::path& path, T (*convert)(const json&)) 
   }
 }
 
+/// Returns `std::nullopt` if `file` has only the members that earlier releases wrote.
+std::optional<uint32_t> parse_adler32(const json& file) {
+  constexpr size_t kReleasedMemberCount = 5;
+  if (file.size() == kReleasedMemberCount) return std::nullopt;
+  const std::string text = file.at("adler32");
+  uint32_t checksum = 0;
+  std::from_chars(text.data(), text.data() + text.size(), checksum, 16);
+  if (text != fmt::format("{:08x}", checksum))
+    throw std::invalid_argument(fmt::format("adler32={} should be 8 hexadecimal digits", text));
+  return checksum;
+}
+
 }  // namespace
 
 std::string compute_run_id(const RunStart& start) {
@@ -76,6 +88,7 @@ std::string format_block_manifest(const LuminosityBlockManifest& manifest) {
          {"size", file.size},
          {"event_count", file.event_count},
          {"crc32c", file.crc32c}});
+    if (file.adler32) files.back()["adler32"] = fmt::format("{:08x}", *file.adler32);
   }
   return format_document({{"run", manifest.run},
                           {"luminosity_block", manifest.luminosity_block},
@@ -113,8 +126,8 @@ std::optional<LuminosityBlockManifest> RunDirectory::read_manifest(uint32_t bloc
         LuminosityBlockManifest manifest{document.at("run"), document.at("luminosity_block"),
                                          document.at("first_event"), document.at("end_event")};
         for (const json& file : document.at("files")) {
-          manifest.files.push_back(
-              {file.at("stream"), file.at("size"), file.at("event_count"), file.at("crc32c")});
+          manifest.files.push_back({file.at("stream"), file.at("size"), file.at("event_count"),
+                                    file.at("crc32c"), parse_adler32(file)});
           const std::string expected_path = get_stream_file_path(
               manifest.run, manifest.luminosity_block, manifest.files.back().stream);
           if (const std::string path = file.at("path"); path != expected_path) {

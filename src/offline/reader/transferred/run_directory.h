@@ -1,4 +1,4 @@
-// The directory of one run at a destination of `talvik transfer` (docs/formats.md):
+// The directory of one run at a destination of `talvik transfer` (docs/internals/formats.md):
 //
 //   run.json                     the run's identity
 //   streams/STREAM/*.tvx         the stream files
@@ -34,6 +34,7 @@ struct ManifestFile {
   uint64_t size = 0;
   uint64_t event_count = 0;
   uint32_t crc32c = 0;
+  std::optional<uint32_t> adler32 = 1;  ///< Unset in the manifest of an earlier release.
 };
 
 struct LuminosityBlockManifest {

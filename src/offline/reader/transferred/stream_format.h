@@ -1,11 +1,12 @@
-// A stream file holds the events of one stream and luminosity block (docs/formats.md):
+// A stream file holds the events of one stream and luminosity block (docs/internals/formats.md):
 //
 //   a record with a StreamFileHeader; the events in order; a record with a StreamFileIndex;
 //   a record with a TimingFlagTable, unless that is empty; a record with the offset of the index.
 //
 // An event is an encoded EventDescription with, since version 2, an optional EventContext; its
 // fragments as the readouts sent them; and its products. The header and each part of an event are
-// padded to a multiple of 8 bytes.
+// padded to a multiple of 8 bytes. In a compressed file, each run of events with the same
+// `end_offset` is one zstd frame, which is padded too.
 #pragma once
 
 #include "offline/reader/luminosity/luminosity_block_quality.h"
@@ -16,7 +17,9 @@ namespace talvik {
 inline constexpr RecordFormat kStreamHeaderFormat{0x58564c54, 2};  // "TLVX"
 /// Its header is followed by a LuminosityBlockExtension. A block that needs none has version 2.
 inline constexpr RecordFormat kExtendedHeaderFormat{kStreamHeaderFormat.magic, 3};
-inline constexpr RecordFormat kStreamIndexFormat{0x59564c54, 1};    // "TLVY"
+inline constexpr RecordFormat kStreamIndexFormat{0x59564c54, 1};  // "TLVY"
+/// Its index is followed by the uncompressed size of each event.
+inline constexpr RecordFormat kCompressedIndexFormat{kStreamIndexFormat.magic, 2};
 inline constexpr RecordFormat kStreamFlagsFormat{0x57564c54, 1};    // "TLVW"
 inline constexpr RecordFormat kStreamTrailerFormat{0x5a564c54, 1};  // "TLVZ"
 inline constexpr size_t kStreamTrailerSize = kRecordHeaderSize + sizeof(uint64_t);
@@ -90,6 +93,12 @@ struct StreamFileIndex {
   /// The kept events of the block that had no good copy. Their streams are unknown.
   std::vector<EventNumber> lost_events;
   TALVIK_FIELDS(entries, lost_events)
+};
+
+struct CompressedFileIndex {
+  StreamFileIndex index;
+  std::vector<uint64_t> event_sizes;
+  TALVIK_FIELDS(index, event_sizes)
 };
 
 struct EventTimingFlags {

@@ -20,22 +20,33 @@ void copy_contents(StoredEvent& event) {
   const auto memory = std::make_shared<Bytes>(size);
   uint8_t* position = memory->data();
   for (ByteView* part : parts) {
-    std::ranges::copy(*part, position);
+    std::copy_n(part->data(), part->size(), position);
     *part = {position, part->size()};
     position += round_up(part->size(), 8);
   }
   event.memory = memory;
 }
 
-void add_fragments(StoredEvent& event, const StoredEvent& other) {
+/// Adds to `event` the fragments and products that only `other` has.
+void add_contents(StoredEvent& event, const StoredEvent& other) {
+  bool is_extended = false;
   size_t fragment_count = 0;
   for (size_t source = 0; source < event.fragments.size(); ++source) {
     ByteView& payload = event.fragments[source];
-    if (payload.data() == nullptr) payload = other.fragments.at(source);
+    if (payload.data() == nullptr && other.fragments.at(source).data() != nullptr) {
+      payload = other.fragments[source];
+      is_extended = true;
+    }
     fragment_count += payload.data() != nullptr ? 1 : 0;
   }
-  event.reduced = fragment_count + event.missing_sources.size() < event.fragments.size();
-  copy_contents(event);
+  for (const StoredProduct& product : other.products) {
+    if (std::ranges::count(event.products, product.name, &StoredProduct::name) > 0) continue;
+    event.products.push_back(product);
+    is_extended = true;
+  }
+  event.reduced = event.outcome == OutcomeKind::kRejected ||
+                  fragment_count + event.missing_sources.size() < event.fragments.size();
+  if (is_extended) copy_contents(event);
 }
 
 class StreamMerger final : public EventReader {
@@ -54,11 +65,8 @@ class StreamMerger final : public EventReader {
     for (Input& input : inputs_) {
       if (!input.next || input.next->event != lowest) continue;
       std::optional<StoredEvent> event = std::exchange(input.next, {});
-      if (!merged || !event->reduced) {
-        merged = std::move(event);
-      } else if (merged->reduced) {
-        add_fragments(*merged, *event);
-      }
+      if (!merged || (merged->reduced && !event->reduced)) merged.swap(event);
+      if (event) add_contents(*merged, *event);
     }
     return merged;
   }

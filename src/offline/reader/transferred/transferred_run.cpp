@@ -94,9 +94,9 @@ class TransferredRun final : public RunReader::State,
         std::bind_front(read_raw_file, RunDirectory(records.parent_path())));
   }
 
-  std::vector<LuminosityBlockRow> read_block_rows(
+  std::vector<LuminosityBlockEntry> read_block_entries(
       const BlockConditions& conditions) const override {
-    std::vector<LuminosityBlockRow> details;
+    std::vector<LuminosityBlockEntry> details;
     std::optional<RunIndex> run;
     // Of the last block with events, for the files of earlier releases.
     std::optional<ReferenceLuminosityBlock> reference;
@@ -116,6 +116,7 @@ class TransferredRun final : public RunReader::State,
       LuminosityBlockView view{description.menus, description.block, description.quality,
                                !file->get_index().lost_events.empty()};
       view.vetoes = description.get_vetoes();
+      view.is_playback = is_playback_run(description.start.plugins);
       if (!view.quality && info.has_outcomes) {  // The file has version 1.
         view.quality = load_run().get_block_quality(view.summary.interval.luminosity_block);
       }
@@ -275,7 +276,7 @@ class TransferredRun final : public RunReader::State,
   }
 
   /// Without `run`, only the events of `block` are known, and one row stands for all of it.
-  void append_missing_blocks(std::vector<LuminosityBlockRow>& details,
+  void append_missing_blocks(std::vector<LuminosityBlockEntry>& details,
                              const LuminosityBlockFiles& block, const RunIndex* run,
                              const BlockConditions& conditions) const {
     using Details = LuminosityBlockDetails;
@@ -287,8 +288,8 @@ class TransferredRun final : public RunReader::State,
         details.back().quality_flags |= Details::kMissingFiles;
       }
     } else if (block.numbers.first < block.numbers.end) {
-      LuminosityBlockRow row{
-          {{static_cast<uint32_t>(block.numbers.first), block.events.first, block.events.end}}};
+      LuminosityBlockEntry row{
+          {{{static_cast<uint32_t>(block.numbers.first), block.events.first, block.events.end}}}};
       row.quality_flags = Details::kMissingFiles | Details::kQualityUnknown;
       row.prescales.assign(paths.list_all_indices().size(), -1);
       row.fired = row.kept = std::vector<int64_t>(row.prescales.size(), -1);

@@ -24,7 +24,7 @@ std::optional<ReadoutContacts> ContactProber::advance(Time now) {
       // Seconds of responses on a slow link close the connections, and delay every new handshake.
       const bool is_reached =
           std::exchange(probe->second.is_answered, false) ||
-          transport_.get_stale_datagram_time({Role::kReadout, source}) > start_time;
+          transport_.get_stale_datagram_time(tracker_.get_layout().get_peer(source)) > start_time;
       (is_reached ? contacts.reached_sources : contacts.missed_sources).push_back(source);
       probe->second.miss_count = is_reached ? 0 : probe->second.miss_count + 1;
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <map>
 
 #include "roles/filter/pull/request_tracker.h"
@@ -18,6 +20,12 @@ class ContactProber {
   void set_filter_count(uint16_t count) { interval_ = get_contact_probe_interval(count); }
   /// `sources` is sorted.
   void set_sources(std::vector<SourceId> sources);
+  /// Probes `source` once on its connection. It is missed until end_test.
+  void test_source(SourceId source, Time now) {
+    if (tested_sources_.insert(source).second) tracker_.send_contact_probe(source, false, now);
+  }
+  /// Returns false if `source` has no test.
+  bool end_test(SourceId source) { return tested_sources_.erase(source) > 0; }
   /// Call it for each message of `source`.
   void handle_contact(SourceId source) {
     if (const auto entry = probes_.find(source); entry != probes_.end())
@@ -26,7 +34,8 @@ class ContactProber {
   /// True if `source` has answered neither the last datagram nor the last probe on its connection.
   bool is_missed(SourceId source) const {
     const auto entry = probes_.find(source);
-    return entry != probes_.end() && entry->second.miss_count >= 2;
+    return (entry != probes_.end() && entry->second.miss_count >= 2) ||
+           tested_sources_.contains(source);
   }
 
   /// If an interval has ended, returns its result and sends the probes of the next one.
@@ -44,6 +53,7 @@ class ContactProber {
   Duration interval_ = get_contact_probe_interval(1);
   std::vector<SourceId> sources_;
   std::map<SourceId, Probe> probes_;  // Of the sources that were probed in this interval.
+  std::set<SourceId> tested_sources_;
   Time probe_time_;
   bool prefers_datagram_ = false;
 };

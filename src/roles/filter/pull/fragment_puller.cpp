@@ -26,8 +26,36 @@ bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
 }
 
+// Returns the lowest source of `pull` that has an unresolved event, if any.
+std::optional<SourceId> find_unresolved_source(const Attempt& attempt, const SourcePull& pull) {
+  for (SourceId source = pull.source; source <= pull.source + pull.appended_count; ++source) {
+    if (attempt.builder->get_unresolved_events(source, pull.events).count > 0) return source;
+  }
+  return std::nullopt;
+}
+
 bool is_unresolved(const Attempt& attempt, const SourcePull& pull) {
-  return attempt.builder->get_unresolved_events(pull.source, pull.events).count > 0;
+  return find_unresolved_source(attempt, pull).has_value();
+}
+
+// Makes `pull` start at an unresolved source, unless its response has begun. Returns false if it
+// has none.
+[[nodiscard]] bool skip_resolved_sources(const Attempt& attempt, SourcePull& pull) {
+  const std::optional<SourceId> source = find_unresolved_source(attempt, pull);
+  if (source > pull.source && pull.response.size == 0) {
+    pull = {*source, pull.events,
+            static_cast<uint16_t>(pull.source + pull.appended_count - *source)};
+  }
+  return source.has_value();
+}
+
+// Leaves `pull` with `kept_count` appended sources, and gives the others a pull of their own.
+void defer_appended_sources(Attempt& attempt, SourcePull& pull, uint16_t kept_count) {
+  if (pull.appended_count <= kept_count) return;
+  SourcePull rest{static_cast<SourceId>(pull.source + kept_count + 1), pull.events,
+                  static_cast<uint16_t>(pull.appended_count - kept_count - 1)};
+  pull.appended_count = kept_count;
+  if (skip_resolved_sources(attempt, rest)) attempt.pull.deferred_pulls.push_back(std::move(rest));
 }
 
 bool is_awaited(const PullProgress& progress, SourceId source) {
@@ -81,17 +109,29 @@ bool has_unsent_pulls(const PullProgress& progress) {
          !progress.deferred_pulls.empty();
 }
 
-SourcePull take_next_pull(Attempt& attempt) {
+// Returns the pull of the sources from `source` to before `end`, as far as the block has them.
+SourcePull create_pull(const Attempt& attempt, SourceId source, SourceId end) {
+  end = std::min(end, attempt.builder->get_source_count());
+  return {source, attempt.assignment.events, static_cast<uint16_t>(end - source - 1)};
+}
+
+// The rotation takes each process at its first source.
+std::optional<SourcePull> take_next_pull(Attempt& attempt, const ReadoutLayout& layout) {
   PullProgress& progress = attempt.pull;
-  if (progress.unrequested_count == 0) {
-    SourcePull pull = std::move(progress.deferred_pulls.front());
-    progress.deferred_pulls.pop_front();
-    return pull;
+  while (progress.unrequested_count > 0) {
+    --progress.unrequested_count;
+    const SourceId source = progress.next_source =
+        (progress.next_source + progress.source_stride) % attempt.builder->get_source_count();
+    if (layout.get_offset(source) > 0) continue;
+    SourceId end = layout.get_end_source(source);
+    const auto early = std::ranges::lower_bound(progress.early_sources, source);
+    if (early != progress.early_sources.end()) end = std::min(end, *early);
+    if (end > source) return create_pull(attempt, source, end);
   }
-  --progress.unrequested_count;
-  progress.next_source =
-      (progress.next_source + progress.source_stride) % attempt.builder->get_source_count();
-  return {progress.next_source, attempt.assignment.events};
+  if (progress.deferred_pulls.empty()) return std::nullopt;
+  SourcePull pull = std::move(progress.deferred_pulls.front());
+  progress.deferred_pulls.pop_front();
+  return pull;
 }
 
 // Returns the size of the first of the fewest equal parts of `count` that do not exceed `max_size`.
@@ -110,9 +150,10 @@ BuildWait find_wait(const Attempt& attempt, bool has_memory) {
 }  // namespace
 
 FragmentPuller::FragmentPuller(const PullConfig& settings, Duration latency_limit,
-                               uint16_t source_count, Transport& transport, EventMemory& memory,
+                               ReadoutLayout layout, Transport& transport, EventMemory& memory,
                                const AttemptList& attempts, NodeCounters& counters, uint64_t seed)
-    : max_datagram_response_(settings.max_datagram_response),
+    : layout_(std::move(layout)),
+      max_datagram_response_(settings.max_datagram_response),
       late_build_time_(from_seconds(kLateBuildShare * to_seconds(latency_limit))),
       transport_(transport),
       memory_(memory),
@@ -120,10 +161,34 @@ FragmentPuller::FragmentPuller(const PullConfig& settings, Duration latency_limi
       counters_(counters),
       random_(seed),
       window_(settings.window),
-      latency_(source_count),
-      tracker_(source_count, transport, window_, latency_, pull_counters_, *this,
-               random_.draw_bits()),
-      sources_(source_count) {}
+      latency_(layout_.get_source_count()),
+      tracker_(layout_, transport, window_, latency_, pull_counters_, *this, random_.draw_bits()),
+      sources_(layout_.get_source_count()) {}
+
+void FragmentPuller::handle_connect(SourceId first_source) {
+  for (SourceId source = first_source; source < layout_.get_end_source(first_source); ++source) {
+    prober_.end_test(source);
+    tracker_.handle_connect(source);
+  }
+}
+
+void FragmentPuller::handle_disconnect(SourceId first_source) {
+  for (SourceId source = first_source; source < layout_.get_end_source(first_source); ++source)
+    tracker_.handle_disconnect(source);
+}
+
+PayloadTarget FragmentPuller::get_payload_target(const Frame& frame) {
+  const std::optional<Frame> resolved = layout_.resolve_sender(frame);
+  return resolved ? tracker_.get_payload_target(*resolved) : PayloadTarget{};
+}
+
+bool FragmentPuller::handle_response(const Frame& frame, Time now) {
+  const std::optional<Frame> resolved = layout_.resolve_sender(frame);
+  if (!resolved) return false;
+  prober_.handle_contact(resolved->peer.index);
+  if (prober_.end_test(resolved->peer.index)) handle_reachability_change();
+  return tracker_.handle_message(*resolved, now);
+}
 
 void FragmentPuller::handle_status(const ManagerStatus& status) {
   source_count_ = status.source_count;
@@ -184,6 +249,7 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   } else if (pull.response.missing_ranges.empty()) {
     if (split != nullptr && --split->pull_count > 0) return;
     pull.needs_copy |= !add_fragments(*attempt, pull, response);
+    defer_appended_sources(*attempt, pull, 0);
     if (!is_unresolved(*attempt, pull))
       return progress.trace.add_source(pull.source, pull.trace, now);
     pull.response = {};
@@ -197,23 +263,37 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
 }
 
-// Returns false if a fragment was bad.
-bool FragmentPuller::add_fragments(Attempt& attempt, const SourcePull& pull,
-                                   const FragmentResponse& response) {
-  const SourceId source = pull.source;
-  const auto count = static_cast<double>(response.events.count);
-  const double fragment_bytes = pull.response.size / count;
+void FragmentPuller::add_size_sample(SourceId source, size_t size, uint32_t event_count) {
+  const double fragment_bytes = static_cast<double>(size) / event_count;
   MovingAverage& mean_bytes = sources_[source].mean_fragment_bytes;
   if (!mean_bytes.has_samples()) first_fragment_bytes_.add_sample(fragment_bytes);
-  mean_bytes.add_sample(fragment_bytes, count);
+  mean_bytes.add_sample(fragment_bytes, event_count);
+}
+
+// Returns false if a fragment of `pull.source` was bad. An appended source stays unresolved then,
+// and is the first one of a later request.
+bool FragmentPuller::add_fragments(Attempt& attempt, const SourcePull& pull,
+                                   const FragmentResponse& response) {
   if (response.gap_end > response.events.first) {
-    attempt.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
+    attempt.gaps.push_back({response.run, pull.source, SourceChange::kGap, response.gap_end});
   }
-  const size_t bad_count = attempt.builder->add_response(
-      source, response.events, pull.response.payload, pull.needs_copy,
-      response.is_source_down ? MissingReason::kDown : MissingReason::kLost);
-  counters_.discarded_fragments += bad_count;
-  return bad_count == 0;
+  const MutableByteView payload = pull.response.payload;
+  bool is_valid = true;
+  for (size_t index = 0, offset = 0; index <= response.appended_count && offset < payload.size();
+       ++index) {
+    const auto source = static_cast<SourceId>(pull.source + index);
+    size_t size = 0;
+    const size_t bad_count = attempt.builder->add_response(
+        source, response.events, payload.subspan(offset), index == 0 && pull.needs_copy,
+        index == 0 && response.is_source_down ? MissingReason::kDown : MissingReason::kLost,
+        std::max(pull.response.verified_size, offset) - offset, &size);
+    if (bad_count == 0 || response.appended_count == 0)
+      add_size_sample(source, size, response.events.count);
+    counters_.discarded_fragments += bad_count;
+    is_valid &= index > 0 || bad_count == 0;
+    offset += size;
+  }
+  return is_valid;
 }
 
 void FragmentPuller::handle_lost_request(PullRequest request) {
@@ -224,17 +304,19 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
   if (!request.is_datagram && !discard_response(*attempt, pull)) return;
   if (request.is_datagram && pull.loss_count == kMaxDatagramFailureCount) {
     pull.needs_connection = true;
-    transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.
+    transport_.reset_datagram_path(layout_.get_peer(pull.source));  // Its MTU may have fallen.
   }
   add_unsent_pull(attempt->pull, std::move(pull));
 }
 
 // A readout that the manager misses does not know that its source is down, and so would wait.
-void FragmentPuller::handle_pending_request(const PullRequest& request) {
+bool FragmentPuller::handle_pending_request(const PullRequest& request) {
+  const std::shared_ptr<Attempt> attempt = find_attempt(request);
+  if (!attempt) return false;
   const SourceId source = request.pull.source;
-  if (!sources_[source].serves_only_backlog) return;
-  if (const std::shared_ptr<Attempt> attempt = find_attempt(request))
+  if (sources_[source].serves_only_backlog)
     attempt->builder->abandon_source(source, MissingReason::kDown);
+  return find_unresolved_source(*attempt, request.pull) > source;
 }
 
 Time FragmentPuller::advance(Time now) {
@@ -317,7 +399,9 @@ void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
         !is_connected(source) || !tracker_.is_reachable(source) || is_straggler(source, now);
     if (!is_slow || !is_unresolved(attempt, source)) continue;
     progress.awaited_sources.push_back(source);
-    progress.unsent_pulls.push_back({source, attempt.assignment.events});
+    progress.early_sources.push_back(source);
+    progress.unsent_pulls.push_back(create_pull(attempt, source, layout_.get_end_source(source)));
+    source += progress.unsent_pulls.back().appended_count;
     if (progress.awaited_sources.size() == kMaxAwaitedCount) break;
   }
   progress.awaits_shared_link =
@@ -325,10 +409,10 @@ void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
 }
 
 // True if the estimated remainder of `attempt` fits beside those of the attempts being pulled, or
-// if no other attempt is going to release memory.
+// if no other attempt or guest is going to release memory.
 bool FragmentPuller::reserve_memory(const Attempt& attempt) const {
   size_t needed_bytes = memory_.get_used_bytes();
-  bool is_alone = true;
+  bool is_alone = memory_.get_guest_bytes() == 0;
   for (const std::shared_ptr<Attempt>& other : attempts_) {
     if (other.get() == &attempt || other->phase == Attempt::kPulling) {
       const size_t estimate = other->assignment.estimated_bytes;
@@ -366,9 +450,13 @@ bool FragmentPuller::request_awaited_sources(const std::shared_ptr<Attempt>& att
 bool FragmentPuller::request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now) {
   PullProgress& progress = attempt->pull;
   while (has_unsent_pulls(progress)) {
-    if (progress.unsent_pulls.empty()) progress.unsent_pulls.push_back(take_next_pull(*attempt));
+    if (progress.unsent_pulls.empty()) {
+      std::optional<SourcePull> next = take_next_pull(*attempt, layout_);
+      if (!next) break;
+      progress.unsent_pulls.push_back(std::move(*next));
+    }
     SourcePull& pull = progress.unsent_pulls.back();
-    if (is_unresolved(*attempt, pull)) {
+    if (skip_resolved_sources(*attempt, pull)) {
       if (!is_connected(pull.source)) {
         progress.awaited_sources = {pull.source};
         progress.retry_time = now + kRetryInterval;
@@ -393,6 +481,24 @@ size_t FragmentPuller::estimate_fragment_bytes(const Attempt& attempt, SourceId 
   return std::clamp(bytes, sizeof(FragmentHeader), kMaxPayloadSize);
 }
 
+// Returns how many of the appended sources of `pull` its next request includes, and adds their
+// fragments to `expected_bytes`. A request for the rest of a response must ask for the same ones.
+uint16_t FragmentPuller::count_appended_sources(const Attempt& attempt, const SourcePull& pull,
+                                                size_t max_bytes, size_t& expected_bytes) const {
+  const bool is_begun = pull.response.size > 0;
+  uint16_t count = 0;
+  for (; count < (is_begun ? pull.response.appended_count : pull.appended_count); ++count) {
+    const auto source = static_cast<SourceId>(pull.source + count + 1);
+    const size_t bytes = pull.events.count * estimate_fragment_bytes(attempt, source);
+    if (!is_begun && (expected_bytes + bytes > max_bytes ||
+                      attempt.builder->get_unresolved_events(source) != pull.events)) {
+      break;
+    }
+    expected_bytes += bytes;
+  }
+  return count;
+}
+
 // Of a datagram response outside the window. Together, those of one attempt are about a window.
 uint32_t FragmentPuller::get_max_awaited_bytes() const {
   return std::clamp(std::max(max_datagram_response_, window_.get_size() / kMaxAwaitedCount),
@@ -406,14 +512,14 @@ bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_byt
                                      Time now) {
   const Duration round_trip = std::min(
       window_.get_round_trip(),
-      transport_.get_network_round_trip({Role::kReadout, pull.source}).value_or(Duration::max()));
+      transport_.get_network_round_trip(layout_.get_peer(pull.source)).value_or(Duration::max()));
   const bool is_path_eligible =
       round_trip >= kMinDatagramRoundTrip || window_.has_recent_loss(now) || sample_bytes_ > 0;
   const bool prefers_datagram =
       pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
       (is_path_eligible && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));
   return prefers_datagram && max_datagram_response_ > 0 && !pull.needs_connection &&
-         !pull.needs_copy && transport_.check_datagram_path({Role::kReadout, pull.source}, now);
+         !pull.needs_copy && transport_.check_datagram_path(layout_.get_peer(pull.source), now);
 }
 
 // Moves from `pull`, or returns false if the window has no room.
@@ -425,12 +531,15 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
   const size_t fragment_bytes = estimate_fragment_bytes(*attempt, pull.source);
   uint32_t max_bytes = UINT32_MAX;
   if (!is_awaited) {
-    max_bytes = window_.get_max_response_bytes(sources_.size(), now);
+    max_bytes = window_.get_max_response_bytes(layout_.get_process_count(), now);
     if (!is_begun)
       events.count = get_part_size(events.count, std::max<size_t>(max_bytes / fragment_bytes, 1));
-    max_bytes += max_bytes / kSizeMarginDivisor;
   }
   size_t expected_bytes = events.count * fragment_bytes;
+  uint16_t appended_count = 0;
+  if (events == pull.events && !pull.needs_copy)
+    appended_count = count_appended_sources(*attempt, pull, max_bytes, expected_bytes);
+  if (!is_awaited) max_bytes += max_bytes / kSizeMarginDivisor;
   const bool is_datagram = choose_datagram(pull, expected_bytes, is_awaited, now);
   PayloadRanges ranges;
   if (is_datagram) {
@@ -447,6 +556,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
       is_awaited ? PullWindow::Share{} : window_.acquire_share(expected_bytes, now);
   if (!share) return false;
   sample_bytes_ -= std::min(sample_bytes_, share->bytes);
+  defer_appended_sources(*attempt, pull, appended_count);
   const auto rest_count = static_cast<uint32_t>(pull.events.get_end() - events.get_end());
   if (!is_awaited && rest_count > 0) {
     attempt->pull.deferred_pulls.push_back({pull.source, {events.get_end(), rest_count}});

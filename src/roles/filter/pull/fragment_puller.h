@@ -15,7 +15,7 @@ namespace talvik {
 class FragmentPuller final : private RequestTracker::Listener {
  public:
   /// `attempts` is ordered by first event. All references must outlive the puller.
-  FragmentPuller(const PullConfig& settings, Duration latency_limit, uint16_t source_count,
+  FragmentPuller(const PullConfig& settings, Duration latency_limit, ReadoutLayout layout,
                  Transport& transport, EventMemory& memory, const AttemptList& attempts,
                  NodeCounters& counters, uint64_t seed);
 
@@ -25,19 +25,15 @@ class FragmentPuller final : private RequestTracker::Listener {
   }
   /// See list_answered_types.
   void set_answered_types(std::vector<AnsweredTypes> types) { answered_types_ = std::move(types); }
-  void handle_connect(SourceId source) { tracker_.handle_connect(source); }
-  void handle_disconnect(SourceId source) { tracker_.handle_disconnect(source); }
+  /// `first_source` names a readout process.
+  void handle_connect(SourceId first_source);
+  void handle_disconnect(SourceId first_source);
   /// Applies the committed source state: no attempt waits for a source that is down, unless its
   /// readout still serves.
   void handle_status(const ManagerStatus& status);
-  PayloadTarget get_payload_target(const Frame& frame) {
-    return tracker_.get_payload_target(frame);
-  }
+  PayloadTarget get_payload_target(const Frame& frame);
   /// Takes any message of a readout. Returns false if it is malformed.
-  [[nodiscard]] bool handle_response(const Frame& frame, Time now) {
-    prober_.handle_contact(frame.peer.index);
-    return tracker_.handle_message(frame, now);
-  }
+  [[nodiscard]] bool handle_response(const Frame& frame, Time now);
 
   /// Starts the attempts for which there is memory, sends the requests that the window allows, and
   /// checks the timeouts. Returns the time by which it must be called again.
@@ -54,6 +50,11 @@ class FragmentPuller final : private RequestTracker::Listener {
     if (contacts) handle_reachability_change();
     return contacts;
   }
+  /// `source` blocks this filter until its next message or connection.
+  void test_source(SourceId source, Time now) {
+    prober_.test_source(source, now);
+    handle_reachability_change();
+  }
   Time get_probe_deadline() const { return prober_.get_deadline(); }
   const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
@@ -69,9 +70,10 @@ class FragmentPuller final : private RequestTracker::Listener {
 
   void handle_answer(PullRequest request, const FragmentResponse& response, Time now) override;
   void handle_lost_request(PullRequest request) override;
-  void handle_pending_request(const PullRequest& request) override;
+  bool handle_pending_request(const PullRequest& request) override;
   void handle_stalled_connection() override { sample_bytes_ = 2 * window_.get_size(); }
   void handle_reachability_change() override;
+  void add_size_sample(SourceId source, size_t size, uint32_t event_count);
   bool add_fragments(Attempt& attempt, const SourcePull& pull, const FragmentResponse& response);
 
   void abandon_down_sources(BlockBuilder& builder) const;
@@ -83,11 +85,14 @@ class FragmentPuller final : private RequestTracker::Listener {
   bool request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now);
   bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull, bool is_awaited,
                     Time now);
+  uint16_t count_appended_sources(const Attempt& attempt, const SourcePull& pull, size_t max_bytes,
+                                  size_t& expected_bytes) const;
   uint32_t get_max_awaited_bytes() const;
   bool choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited, Time now);
   size_t estimate_fragment_bytes(const Attempt& attempt, SourceId source) const;
   void record_build(Attempt& attempt, Time now);
 
+  ReadoutLayout layout_;
   size_t max_datagram_response_;
   Duration late_build_time_;
   Transport& transport_;

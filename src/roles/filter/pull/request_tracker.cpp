@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "format/fragment_verifier.h"
 
 namespace talvik {
 namespace {
@@ -24,9 +25,13 @@ size_t get_payload_offset(const Frame& frame, const FragmentResponse& response) 
   return size_t{response.offset} + (frame.datagram ? frame.datagram->offset : 0);
 }
 
-bool is_valid_answer(const Frame& frame, const FragmentResponse& response, EventRange events) {
-  return response.events.is_valid() && response.events.first == events.first &&
-         response.events.count <= events.count && response.status <= FragmentResponse::kNotYet &&
+bool is_valid_answer(const Frame& frame, const FragmentResponse& response,
+                     const PullRequest& request) {
+  const EventRange events = request.events;
+  const uint16_t max_appended_count = response.events == events ? request.pull.appended_count : 0;
+  return response.appended_count <= max_appended_count && response.events.is_valid() &&
+         response.events.first == events.first && response.events.count <= events.count &&
+         response.status <= FragmentResponse::kNotYet &&
          (response.status == FragmentResponse::kNotYet) == (frame.payload_size == 0) &&
          (response.total_size == frame.payload_size ||
           (frame.datagram && frame.payload_size > 0)) &&
@@ -36,21 +41,23 @@ bool is_valid_answer(const Frame& frame, const FragmentResponse& response, Event
 
 // A readout composes a response anew for each request, and may have released a fragment meanwhile.
 bool has_changed(const PartialResponse& partial, const FragmentResponse& response) {
-  return partial.size != response.total_size || partial.events != response.events;
+  return partial.size != response.total_size || partial.events != response.events ||
+         partial.appended_count != response.appended_count;
 }
 
 }  // namespace
 
-RequestTracker::RequestTracker(size_t source_count, Transport& transport, PullWindow& window,
-                               SourceLatency& latency, PullCounters& counters, Listener& listener,
-                               uint64_t seed)
-    : transport_(transport),
+RequestTracker::RequestTracker(const ReadoutLayout& layout, Transport& transport,
+                               PullWindow& window, SourceLatency& latency, PullCounters& counters,
+                               Listener& listener, uint64_t seed)
+    : layout_(layout),
+      transport_(transport),
       window_(window),
       latency_(latency),
       counters_(counters),
       listener_(listener),
-      budget_(source_count),
-      links_(source_count),
+      budget_(layout.get_source_count()),
+      links_(layout.get_source_count()),
       next_id_(seed / 2) {}
 
 void RequestTracker::set_filter_count(uint16_t count) {
@@ -101,7 +108,7 @@ void RequestTracker::send_request(PullRequest request, uint32_t max_bytes, Paylo
   const SourceId source = request.pull.source;
   TALVIK_ASSERT(is_connected(source), "source={}", source);
   const uint32_t requested_end = ranges.empty() ? 0 : ranges.back().end;
-  transport_.send({Role::kReadout, source},
+  transport_.send(layout_.get_peer(source),
                   FragmentRequest{request.run,
                                   request.events,
                                   max_bytes,
@@ -109,7 +116,9 @@ void RequestTracker::send_request(PullRequest request, uint32_t max_bytes, Paylo
                                   request.may_wait,
                                   request.pull.needs_copy,
                                   {trigger_times.begin(), trigger_times.end()},
-                                  std::move(ranges)},
+                                  std::move(ranges),
+                                  layout_.get_offset(source),
+                                  request.pull.appended_count},
                   {}, get_delivery(request.is_datagram));
   ++counters_.requests;
   SourceTrace& trace = request.pull.trace;
@@ -148,10 +157,12 @@ PayloadTarget RequestTracker::get_payload_target(const Frame& frame) {
   Entry* entry = find_entry(frame, *response);
   if (entry == nullptr) return {PayloadTarget::kDiscard};
   PullRequest& request = entry->request;
-  if (!is_valid_answer(frame, *response, request.events)) return {};
+  if (!is_valid_answer(frame, *response, request)) return {};
   PartialResponse& partial = request.pull.response;
   if (partial.size == 0) {
-    partial = {response->events, response->total_size};
+    partial = {.events = response->events,
+               .size = response->total_size,
+               .appended_count = response->appended_count};
     if (frame.datagram) partial.missing_ranges = {{0, partial.size}};
   }
   std::shared_ptr<Attempt> attempt = request.attempt.lock();
@@ -166,7 +177,8 @@ PayloadTarget RequestTracker::get_payload_target(const Frame& frame) {
     partial.payload = {buffer, partial.size};
   }
   if (!frame.datagram) links_[frame.peer.index].receiver = std::move(attempt);
-  return {PayloadTarget::kReceive, &partial.payload[get_payload_offset(frame, *response)]};
+  return {PayloadTarget::kReceive, &partial.payload[get_payload_offset(frame, *response)],
+          frame.datagram ? nullptr : verify_fragments};
 }
 
 bool RequestTracker::handle_message(const Frame& frame, Time now) {
@@ -185,11 +197,11 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   Link& link = links_[frame.peer.index];
   if (!frame.datagram) {
     link.receiver.reset();
-    link.echo_end_id.reset();
+    links_[layout_.get_peer(frame.peer.index).index].echo_end_id.reset();
   }
   Entry* entry = find_entry(frame, response);
   if (entry == nullptr) return true;
-  if (!is_valid_answer(frame, response, entry->request.events)) return false;
+  if (!is_valid_answer(frame, response, entry->request)) return false;
   stall_time_.reset();
   if (frame.datagram) link.part_size = std::max(link.part_size, frame.payload_size);
   if (entry->received_size == 0) entry->first_byte_time = now;
@@ -200,6 +212,7 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   if (response.status == FragmentResponse::kNotYet || has_changed(pull.response, response)) {
     pull.response.size = 0;
   } else if (!frame.datagram) {
+    pull.response.verified_size = frame.verified_size;
     record_response_time(*entry, response, now);
   } else if (!add_datagram(*entry, frame, response, now)) {
     return true;
@@ -249,10 +262,12 @@ void RequestTracker::record_response_time(Entry& entry, const FragmentResponse& 
 
 void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time now) {
   Link& link = links_[frame.peer.index];
+  const NodeId readout = layout_.get_peer(frame.peer.index);
+  std::optional<RequestId>& echo_end_id = links_[readout.index].echo_end_id;
   // The connection carries what the datagram path does not.
   const bool is_path_broken = link.channels[1].is_silent;
   if (is_path_broken) {
-    transport_.reset_datagram_path(frame.peer);
+    transport_.reset_datagram_path(readout);
     link.channels[1] = {};
     listener_.handle_reachability_change();
   }
@@ -263,17 +278,20 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     if (entry.id > echo.id) continue;
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
-    if (is_waiting) listener_.handle_pending_request(request);
+    // A response that has begun may be arriving in the attempt's memory.
+    const bool should_repeat =
+        is_waiting && listener_.handle_pending_request(request) && request.pull.response.size == 0;
     if (!request.is_datagram && frame.datagram && !is_waiting) {
-      if (!link.echo_end_id) link.echo_end_id = next_id_;
-      if (echo.id >= link.echo_end_id) {
+      if (!echo_end_id) echo_end_id = next_id_;
+      if (echo.id >= echo_end_id) {
         window_.get_path().record_event(PathEvent::kOverflow, now);
         listener_.handle_stalled_connection();
       }
     }
     if (request.is_datagram && frame.datagram && !is_waiting) {
       record_loss(link, entry, now);
-    } else if (!(request.is_datagram && is_path_broken) && !request.attempt.expired()) {
+    } else if (!should_repeat && !(request.is_datagram && is_path_broken) &&
+               !request.attempt.expired()) {
       continue;
     }
     listener_.handle_lost_request(remove_entry(link, index));
@@ -380,7 +398,7 @@ void RequestTracker::probe_source(SourceId source, Time now) {
       std::ranges::any_of(
           link.entries,
           [](const Entry& entry) { return entry.is_late && entry.request.is_datagram; }) ||
-      transport_.check_datagram_path({Role::kReadout, source}, now);
+      transport_.check_datagram_path(layout_.get_peer(source), now);
   probe_channel(source, uses_datagram, now);
   link.next_probe_time = std::max(link.next_probe_time, now) + min_probe_interval_;
   const Channel& channel = link.channels[uses_datagram ? 1 : 0];
@@ -388,7 +406,7 @@ void RequestTracker::probe_source(SourceId source, Time now) {
   // its connections ahead of a backlog of datagrams, which grows with the farm.
   if (uses_datagram && channel.is_silent &&
       now >= channel.silence_time + kMaxDatagramFailureCount * min_probe_interval_) {
-    transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
+    send_probe(source, false);
   }
   const Duration max_interval = channel.is_silent
                                     ? kMaxProbeInterval
@@ -403,13 +421,17 @@ void RequestTracker::probe_source(SourceId source, Time now) {
 
 void RequestTracker::send_contact_probe(SourceId source, bool prefers_datagram, Time now) {
   if (source >= links_.size() || !is_connected(source)) return;
-  const NodeId readout{Role::kReadout, source};
-  transport_.send(readout, PullProbe{next_id_++}, {},
-                  get_delivery(prefers_datagram && transport_.check_datagram_path(readout, now)));
+  send_probe(source,
+             prefers_datagram && transport_.check_datagram_path(layout_.get_peer(source), now));
+}
+
+void RequestTracker::send_probe(SourceId source, bool is_datagram) {
+  transport_.send(layout_.get_peer(source), PullProbe{next_id_++, layout_.get_offset(source)}, {},
+                  get_delivery(is_datagram));
 }
 
 void RequestTracker::probe_channel(SourceId source, bool is_datagram, Time now) {
-  transport_.send({Role::kReadout, source}, PullProbe{next_id_++}, {}, get_delivery(is_datagram));
+  send_probe(source, is_datagram);
   Channel& channel = links_[source].channels[is_datagram ? 1 : 0];
   ++counters_.probes;
   if (channel.probe_count == 0) {

@@ -3,6 +3,7 @@
 #include "roles/filter/attempt.h"
 #include "roles/filter/pull/probe_budget.h"
 #include "roles/filter/pull/pull_window.h"
+#include "roles/filter/pull/readout_layout.h"
 #include "roles/filter/pull/source_latency.h"
 #include "wire/pull_messages.h"
 
@@ -38,8 +39,9 @@ class RequestTracker {
     /// response has changed since its first part, `request.pull.response` has a size of 0.
     virtual void handle_answer(PullRequest request, const FragmentResponse& response, Time now) = 0;
     virtual void handle_lost_request(PullRequest request) = 0;
-    /// An echo says that the readout waits for a fragment before it answers `request`.
-    virtual void handle_pending_request(const PullRequest& request) = 0;
+    /// An echo says that the readout waits for a fragment before it answers `request`. Returns
+    /// true if the attempt needs only the appended sources, which must not wait for that fragment.
+    virtual bool handle_pending_request(const PullRequest& request) = 0;
     /// A response on a connection is overtaken by two echoes, so it has probably lost a segment.
     virtual void handle_stalled_connection() = 0;
     /// The result of `is_reachable` has changed for some source.
@@ -50,11 +52,12 @@ class RequestTracker {
   };
 
   /// The references must outlive the tracker. `listener` must not send requests in its calls.
-  RequestTracker(size_t source_count, Transport& transport, PullWindow& window,
+  RequestTracker(const ReadoutLayout& layout, Transport& transport, PullWindow& window,
                  SourceLatency& latency, PullCounters& counters, Listener& listener, uint64_t seed);
 
   /// The filters share what one readout may be probed.
   void set_filter_count(uint16_t count);
+  const ReadoutLayout& get_layout() const { return layout_; }
   void handle_connect(SourceId source);
   void handle_disconnect(SourceId source);
   bool is_connected(SourceId source) const { return links_[source].is_connected; }
@@ -71,6 +74,7 @@ class RequestTracker {
                     std::span<const Duration> trigger_times, Time now);
   /// Asks `source` for an echo, if it is connected. It changes nothing if none arrives.
   void send_contact_probe(SourceId source, bool prefers_datagram, Time now);
+  /// In both, `frame` is from ReadoutLayout::resolve_sender.
   PayloadTarget get_payload_target(const Frame& frame);
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
   /// Releases the shares of late requests, and sends the probes that are due.
@@ -105,6 +109,7 @@ class RequestTracker {
     size_t part_size = 0;  // The largest payload of one datagram.
     Time next_probe_time;
     // `next_id_` when an echo first overtook a response, if the connection has been silent since.
+    // Only the first source of a process has it.
     std::optional<RequestId> echo_end_id;
     Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
@@ -130,8 +135,10 @@ class RequestTracker {
   const PullRequest* find_oldest_request_if(const auto& predicate) const;
   std::vector<DueSource> list_due_sources(Time now);
   void probe_source(SourceId source, Time now);
+  void send_probe(SourceId source, bool is_datagram);
   void probe_channel(SourceId source, bool is_datagram, Time now);
 
+  const ReadoutLayout& layout_;
   Transport& transport_;
   PullWindow& window_;
   SourceLatency& latency_;

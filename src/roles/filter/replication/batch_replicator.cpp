@@ -77,14 +77,32 @@ void BatchReplicator::add_batch(const BatchKey& key, std::span<const ByteView> p
                                 WriteCreditRequest::Kind kind, Time now) {
   uint64_t size_bytes = 0;
   for (const ByteView part : parts) size_bytes += part.size();
-  if (batches_.empty()) check_time_ = now + kMinWriteTimeout;
-  update_batch(batches_[key.batch_id] = {key, parts, size_bytes, kind, now}, now);
+  waiting_batches_[key.batch_id] = {key, parts, size_bytes, kind};
+  queues_.at(kind).waiting_ids.push_back(key.batch_id);
+  activate_batches(now);
+}
+
+void BatchReplicator::activate_batches(Time now) {
+  for (auto& [active_count, waiting_ids] : queues_) {
+    for (; active_count < kMaxActiveCount && !waiting_ids.empty(); waiting_ids.pop_front()) {
+      auto entry = waiting_batches_.extract(waiting_ids.front());
+      if (!entry) continue;
+      ++active_count;
+      entry.mapped().start_time = now;
+      if (batches_.empty()) check_time_ = now + kMinWriteTimeout;
+      update_batch(batches_.insert(std::move(entry)).position->second, now);
+    }
+  }
 }
 
 void BatchReplicator::cancel_batch(uint64_t batch_id) {
-  std::erase_if(stored_, [&](const StoredBatch& stored) { return stored.batch_id == batch_id; });
+  if (waiting_batches_.erase(batch_id) > 0) return;
   const auto entry = batches_.extract(batch_id);
-  if (!entry) return;
+  if (!entry) {
+    std::erase_if(stored_, [&](const StoredBatch& stored) { return stored.batch_id == batch_id; });
+    return;
+  }
+  --queues_.at(entry.mapped().kind).active_count;
   withdraw_requests(entry.mapped());
   for (const auto& [node, state] : connected_nodes_)
     transport_.release_payload({Role::kStorage, node}, entry.mapped().parts);
@@ -106,6 +124,7 @@ Time BatchReplicator::poll_credits(Time now) {
 Time BatchReplicator::advance(std::vector<StoredBatch>& stored, Time now) {
   stored.insert(stored.end(), stored_.begin(), stored_.end());
   stored_.clear();
+  activate_batches(now);
   if (batches_.empty()) {
     silent_nodes_.clear();
     has_unreachable_domains_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/moving_average.h"
@@ -15,6 +16,10 @@ namespace talvik {
 /// longer than usual is hedged in the same way.
 class BatchReplicator {
  public:
+  /// Of each kind. Further batches wait in order, so that a backlog costs neither this filter nor
+  /// the storage nodes any time.
+  static constexpr size_t kMaxActiveCount = 256;
+
   struct StoredBatch {
     uint64_t batch_id = 0;
     std::array<uint16_t, kCopyCount> nodes{};
@@ -70,6 +75,10 @@ class BatchReplicator {
     Time start_time;
     std::vector<Write> writes;  // At most one for each node.
   };
+  struct Queue {
+    size_t active_count = 0;
+    std::deque<uint64_t> waiting_ids;  // Includes those of cancelled batches.
+  };
   struct StorageNode {
     Time answer_time;  // Of its last result.
     Time next_heartbeat_time;
@@ -78,6 +87,7 @@ class BatchReplicator {
 
   void handle_credit(uint16_t node, const WriteCredit& credit, Time now);
   void handle_result(uint16_t node, const BatchWriteResult& result, Time now);
+  void activate_batches(Time now);
   void update_usable_nodes();
   bool spans_two_domains(const NodeList& nodes) const;
   void probe_nodes(Time now);
@@ -99,7 +109,9 @@ class BatchReplicator {
   std::map<uint16_t, StorageNode> connected_nodes_;
   NodeList writable_nodes_;
   NodeList usable_nodes_;              // Connected and writable; sorted.
-  std::map<uint64_t, Batch> batches_;  // By batch id.
+  std::map<uint64_t, Batch> batches_;  // The active ones, by batch id.
+  std::map<uint64_t, Batch> waiting_batches_;
+  std::array<Queue, WriteCreditRequest::kKindCount> queues_;
   std::vector<StoredBatch> stored_;
   MovingAverage write_seconds_;
   Time check_time_;

@@ -15,14 +15,13 @@ BatchWriter::BatchWriter(const Membership& members, Transport& transport, uint64
 }
 
 void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
-                            std::vector<Bytes> trailers, Time now) {
+                            std::vector<EventContents> contents, Time now) {
   const uint64_t batch_id = random_.draw_bits();
   Batch& batch = batches_[batch_id] = {attempt, std::move(report), now};
+  attempt_batch_ids_.emplace(batch.report.attempt, batch_id);
   BlockOutcome& outcome = batch.report.outcome;
-  BlockBuilder& builder = *attempt->builder;
-  const uint32_t first_index = outcome.first_event - attempt->assignment.events.first;
   outcome.batch_id = batch_id;
-  batch.header = {.source_count = builder.get_source_count(),
+  batch.header = {.source_count = attempt->builder->get_source_count(),
                   .run = outcome.run,
                   .batch_id = outcome.batch_id,
                   .size = sizeof(BatchHeader),
@@ -30,25 +29,24 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeRepo
                   .event_count = outcome.event_count,
                   .stored_count = static_cast<uint32_t>(outcome.kept.size())};
   batch.parts.push_back(view_object(batch.header));
-  batch.trailers = std::move(trailers);
+  batch.contents = std::move(contents);
   batch.event_headers.reserve(outcome.kept.size());
-  for (const KeptEvent& kept : outcome.kept) {
+  for (KeptEvent& kept : outcome.kept) {
+    const auto& [fragments, trailer] = batch.contents.at(batch.event_headers.size());
     StoredEventHeader& header = batch.event_headers.emplace_back(
         StoredEventHeader{.flags = kept.flags,
                           .event = outcome.first_event + kept.index,
                           .size = sizeof(StoredEventHeader),
                           .paths = kept.paths});
     batch.parts.push_back(view_object(header));
-    for (SourceId source = 0; source < builder.get_source_count(); ++source) {
-      const ByteView fragment = builder.get_fragment(source, first_index + kept.index);
-      if (fragment.empty()) continue;
+    for (const ByteView fragment : fragments) {
       batch.parts.push_back(fragment);
       header.size += fragment.size();
       ++header.fragment_count;
     }
-    const Bytes& trailer = batch.trailers.at(kept.index);
     if (!trailer.empty()) batch.parts.emplace_back(trailer);
     header.size += trailer.size();
+    if (kept.is_reduced()) kept.record_size = header.size;
     header.checksum = compute_header_checksum(header);
     batch.header.size += header.size;
   }
@@ -60,11 +58,12 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeRepo
 }
 
 void BatchWriter::cancel_batches(AttemptId attempt) {
-  std::erase_if(batches_, [&](const auto& entry) {
-    if (entry.second.report.attempt != attempt) return false;
-    replicator_.cancel_batch(entry.first);
-    return true;
-  });
+  for (auto entry = attempt_batch_ids_.lower_bound({attempt, 0});
+       entry != attempt_batch_ids_.end() && entry->first == attempt;
+       entry = attempt_batch_ids_.erase(entry)) {
+    replicator_.cancel_batch(entry->second);
+    batches_.erase(entry->second);
+  }
 }
 
 Time BatchWriter::advance(std::vector<OutcomeReport>& stored, Time now) {
@@ -77,6 +76,7 @@ Time BatchWriter::advance(std::vector<OutcomeReport>& stored, Time now) {
     }
     const auto entry = batches_.extract(batch_id);
     OutcomeReport& report = stored.emplace_back(std::move(entry.mapped().report));
+    attempt_batch_ids_.erase({report.attempt, batch_id});
     report.outcome.storage_nodes = nodes;
     report.storage_incarnations = incarnations;
     report.storage_time = now - entry.mapped().start_time;

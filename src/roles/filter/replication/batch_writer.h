@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/random.h"
@@ -32,9 +33,15 @@ class BatchWriter {
     return replicator_.handle_message(frame, now);
   }
 
-  /// Starts to write `report.outcome.kept`, which are events of `attempt`, each with its trailer.
+  /// What a batch stores of one event.
+  struct EventContents {
+    std::vector<ByteView> fragments;  ///< In the memory of its attempt.
+    Bytes trailer;
+  };
+  /// Starts to write `report.outcome.kept`, which are events of `attempt`, each with its
+  /// `contents`.
   void add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
-                 std::vector<Bytes> trailers, Time now);
+                 std::vector<EventContents> contents, Time now);
   void cancel_batches(AttemptId attempt);
   /// Sends the writes that are due, and returns the time of the next check. Appends to `stored`
   /// the completed report of each batch that has two copies.
@@ -57,13 +64,14 @@ class BatchWriter {
     Time start_time;
     BatchHeader header;
     std::vector<StoredEventHeader> event_headers;
-    std::vector<Bytes> trailers;
+    std::vector<EventContents> contents;
     std::vector<ByteView> parts;  // Views of the headers above, and of event memory.
   };
 
   Random random_;
   BatchReplicator replicator_;
   std::map<uint64_t, Batch> batches_;  // By batch id.
+  std::set<std::pair<AttemptId, uint64_t>> attempt_batch_ids_;
   RawBatchWriter raw_writer_;
   std::vector<RawReport> raw_reports_;
 };

@@ -12,10 +12,11 @@ PayloadTarget RawBatchWriter::get_payload_target(const Frame& frame) {
 }
 
 bool RawBatchWriter::handle_write(const Frame& frame, uint64_t sequence, Time now) {
-  const SourceId source = frame.peer.index;
   const std::optional<RawWrite> write = decode<RawWrite>(frame.body);
-  auto arrival = arrivals_.extract(source);
-  if (!write || !arrival || write->contents.source != source) return false;
+  auto arrival = arrivals_.extract(frame.peer.index);
+  // A connection serves the following sources of its process too.
+  if (!write || !arrival || write->contents.source < frame.peer.index) return false;
+  const SourceId source = write->contents.source;
   const ByteView fragments = ByteView(arrival.mapped()).subspan(kRawBatchHeaderSize);
   if (compute_crc64(fragments) != write->contents.hash) return true;  // The readout repeats it.
   if (const auto previous = batches_.find(source); previous != batches_.end()) {

@@ -41,13 +41,23 @@ void BottleneckMonitor::update_bottleneck(Time now) {
   const Duration tick_interval = now - std::exchange(tick_time_, now);
   if (tick_interval > kInterruptionTime) running_start_time_ = now;
   if (tick_interval > kLogStallTime) {
+    // A late tick is a queue delay, which the load meter reports only when its interval ends.
+    stall_reason_ =
+        tick_interval > kInterruptionTime ? BusyCause::kManager : BusyCause::kManagerCpu;
     stall_recovery_end_time_ = now + std::min(tick_interval, kMaxRecoveryTime);
     outage_ = {*find_manager_limit(now), now - tick_interval, stall_recovery_end_time_};
   }
+  update_trigger_outage(now);
   if (now < measurement_time_ + kMeasurementInterval) return;
   if (is_isolated(kInterruptionTime, now)) listening_start_time_ = now;
+  const uint64_t decided_count = total_statistics_.stages[Stage::kCommit].event_count;
   take_measurements(now - std::exchange(measurement_time_, now), now);
   bottleneck_ = find_cause(now);
+  const bool is_stalled = total_statistics_.stages[Stage::kCommit].event_count == decided_count;
+  const bool has_failure = inputs_.replica.get_write_age(now) > kLogStallTime ||
+                           2 * filters_.silent.count >= filters_.usable_count;
+  if ((is_stalled && has_failure) || inputs_.storage.is_absent())
+    outage_end_time_ = now + kMaxRecoveryTime;
 }
 
 Duration BottleneckMonitor::get_running_time(Time now) const {
@@ -58,6 +68,22 @@ Duration BottleneckMonitor::get_listening_time(Time now) const {
   // Stalled connections are closed before an isolation counts as an interruption.
   if (is_isolated(kLogStallTime, now)) return 0ns;
   return std::min(get_running_time(now), now - listening_start_time_);
+}
+
+TriggerOutage BottleneckMonitor::get_trigger_outage(Time now) const {
+  if (!trigger_outage_) return {};
+  return {now - trigger_outage_->first, now - trigger_outage_->second};
+}
+
+void BottleneckMonitor::update_trigger_outage(Time now) {
+  const PeerState<TriggerStatus>& trigger = inputs_.trigger;
+  const bool is_down =
+      !trigger.has_reported_within(kSilenceTime, now) || !trigger.status.disk_error.empty();
+  const bool was_down = std::exchange(is_trigger_down_, is_down);
+  if (!is_down) return;
+  const Time start_time =
+      was_down ? trigger_outage_->first : trigger.status_time.value_or(Time::min());
+  trigger_outage_ = {std::max(start_time, now - get_listening_time(now)), now};
 }
 
 // The nodes of a manager that cannot commit may have followed another one.
@@ -179,12 +205,10 @@ std::optional<BusyCause> BottleneckMonitor::find_outage(Time now) const {
 
 std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
   const uint16_t index = inputs_.replica.get_head().manager;
-  // A pause of the process counts as busy time too.
-  const bool is_saturated = load_meter_.get_utilization() > kSaturation ||
-                            load_meter_.get_queue_delay() > kMaxManagerQueueDelay;
-  if (now < stall_recovery_end_time_ && (!is_saturated || get_running_time(now) < kMaxRecoveryTime))
-    return BusyCause{BusyCause::kManager, index};
-  if (is_saturated) return BusyCause{BusyCause::kManagerCpu, index};
+  if (now < stall_recovery_end_time_) return BusyCause{stall_reason_, index};
+  if (load_meter_.get_utilization() > kSaturation ||
+      load_meter_.get_queue_delay() > kMaxManagerQueueDelay)
+    return BusyCause{BusyCause::kManagerCpu, index};
   if (load_meter_.get_link_utilization() > kSaturation)
     return BusyCause{BusyCause::kManagerLink, index};
   return saturation_ && saturation_->get_node() == NodeId{Role::kManager, index} ? saturation_
@@ -286,7 +310,7 @@ std::optional<BusyCause> BottleneckMonitor::find_saturated_resource() const {
 
 // With no resource saturated, finds the credit of the filters or the readouts that has run out.
 std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const {
-  if (2 * filters_.storage_bound_count > filters_.usable_count ||
+  if (2 * filters_.storage_bound_count > filters_.builder_count ||
       find_blocking_node(Role::kStorage))
     return explain_slow_storage();
   const double build_seconds = get_stage_seconds(Stage::kBuild);
@@ -305,17 +329,17 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
     if (is_storage_slow && 2 * get_slot_utilization() < 1) return explain_slow_storage();
     return BusyCause::kSlots;
   }
-  if (2 * filters_.memory_bound_count > filters_.usable_count) return BusyCause::kFilterMemory;
+  if (2 * filters_.memory_bound_count > filters_.builder_count) return BusyCause::kFilterMemory;
 
   const double selection_seconds = get_stage_seconds(Stage::kSelection);
   const double backlog_seconds =
       to_seconds(inputs_.clock.get_event_age(inputs_.scheduler.get_next_event(), now));
   if (backlog_seconds + build_seconds > kQueueSeconds) {
     // A block also counts as unbuilt while its assignment or its report is on the way.
-    const FilterPool& pool = inputs_.scheduler.get_filters();
-    const FilterPool::Load& load = pool.get_total_load();
+    const FilterTable& table = inputs_.scheduler.get_filters();
+    const FilterLoad& load = table.get_total_load();
     if (2 * load.unbuilt_event_count > load.count_events() &&
-        build_seconds > to_seconds(pool.get_model().get_round_trip()))
+        build_seconds > to_seconds(table.get_model().get_round_trip()))
       return BusyCause::kBuild;
     return std::nullopt;
   }
@@ -330,10 +354,10 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
                    readouts_.buffer_share_per_event.find_outlier(kQueueOutlierFactor)};
 }
 
-// Returns the node of `role` whose answer is overdue at most of the filters.
+// Returns the node of `role` whose answer is overdue at most of the builders.
 std::optional<NodeId> BottleneckMonitor::find_blocking_node(Role role) const {
   for (const auto& [node, count] : filters_.blocked_counts) {
-    if (node.role == role && 2 * count > filters_.usable_count) return node;
+    if (node.role == role && 2 * count > filters_.builder_count) return node;
   }
   return std::nullopt;
 }
@@ -405,14 +429,17 @@ BusyCause BottleneckMonitor::find_stall_cause() const {
   const std::optional<EventHolder> holder = inputs_.scheduler.find_oldest_holder();
   if (!holder || bottleneck_.get_node() || measurement_time_ < outage_.recovery_end_time)
     return default_cause;
-  const FilterPool::Filter& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
+  const FilterState& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
   if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};
   if (get_storing_seconds() > to_seconds(kMaxRecoveryTime)) return explain_slow_storage();
-  if (filter.status.is_selection_stalled) return {BusyCause::kSelection, holder->filter};
-  // The holder has reported, so it is direct evidence where the farm shows no cause.
+  const BusyCause selection_cause{BusyCause::kSelection,
+                                  filter.status.oldest_slot_owner.value_or(holder->filter)};
+  if (filter.status.is_selection_stalled) return selection_cause;
+  // The holder has reported, so it is direct evidence where the farm shows no cause. An event
+  // that it has only just got was delayed by something else.
   if (default_cause == BusyCause::kUnknown && holder->stage == EventStage::kUnselected &&
-      !filter.status.blocked_on)
-    return {BusyCause::kSelection, holder->filter};
+      !filter.status.blocked_on && measurement_time_ > holder->start_time + kMaxRecoveryTime)
+    return selection_cause;
   return default_cause;
 }
 

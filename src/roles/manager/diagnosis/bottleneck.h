@@ -37,6 +37,8 @@ class BottleneckMonitor {
   void set_silent_etcd_member(std::optional<uint16_t> member) { silent_etcd_member_ = member; }
 
   BusyCause get_bottleneck() const { return bottleneck_; }
+  /// See ManagerStatus::is_outage.
+  bool is_outage() const { return tick_time_ < outage_end_time_; }
   /// Returns what the oldest undecided event waits for.
   BusyCause find_stall_cause() const;
   /// How much later than the other readouts `source` answers the filters.
@@ -46,6 +48,7 @@ class BottleneckMonitor {
   Duration get_running_time(Time now) const;
   /// The same, or since it last heard neither etcd nor any node.
   Duration get_listening_time(Time now) const;
+  TriggerOutage get_trigger_outage(Time now) const;
 
  private:
   using Stage = FarmStatistics::Stage;
@@ -70,6 +73,7 @@ class BottleneckMonitor {
     Time idle_time;  // When it last had no events to sync.
   };
 
+  void update_trigger_outage(Time now);
   void take_measurements(Duration interval, Time now);
   void measure_storage(double decay, Time now);
   bool is_isolated(Duration min_time, Time now) const;
@@ -110,10 +114,14 @@ class BottleneckMonitor {
   std::array<RecentStage, FarmStatistics::kStageCount> recent_stages_;
   double recent_seconds_ = 0;
   std::vector<StorageNode> storage_nodes_;
+  BusyCause::Reason stall_reason_ = BusyCause::kManager;
   Time stall_recovery_end_time_;   // Of the manager's own process.
   Time credit_shortage_end_time_;  // Until then, the readouts count as out of room.
 
   Outage outage_;
+  Time outage_end_time_;
+  std::optional<std::pair<Time, Time>> trigger_outage_;  // Its start and end.
+  bool is_trigger_down_ = false;
   // A utilization fluctuates, so a saturation counts for a while after it was last measured.
   std::optional<BusyCause> saturation_;
   Time saturation_end_time_;

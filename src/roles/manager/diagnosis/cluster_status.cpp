@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "format/time_accounting.h"
+#include "ledger/selection_version.h"
 #include "roles/common/run_pauses.h"
 #include "roles/manager/active_manager.h"
 #include "roles/manager/run_control/start_conditions.h"
@@ -81,6 +82,16 @@ Duration measure_unreported_time(const LedgerState& ledger, RunClock& clock, Dur
   return *run_time - end_time - pauses.sum_idle_time({end_time, *run_time});
 }
 
+/// Returns true if the histograms of `run` cover all of `status.triggered`.
+bool fill_histogram_totals(const HistogramTotals& totals, RunNumber run, ClusterStatus& status) {
+  status.histogram_events = 0;
+  if (totals.run != run) return status.triggered == 0;
+  status.histogram_events = totals.coverage.event_count;
+  for (size_t path = 0; path < std::min(totals.path_seconds.size(), status.paths.size()); ++path)
+    status.paths[path].cpu_seconds = totals.path_seconds[path];
+  return totals.coverage.get_total() >= status.triggered;
+}
+
 }  // namespace
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
@@ -108,6 +119,8 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.oldest_event_age = clock_.get_oldest_event_age(now);
   status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
   status.max_latency = previous_latency_.max;
+  if (const Quantiles overhead = scheduler_.get_timer().get_recent_overhead(now))
+    status.overhead = *overhead;
   status.commit_age = std::min(replica_.get_write_age(now), bottleneck_.get_running_time(now));
   status.confirmation_time = replica_.get_confirmation_time();
   status.is_unconfirmed = replica_.is_unconfirmed(now);
@@ -123,10 +136,13 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.pull_totals = scheduler_.get_filters().get_pull_totals();
   status.storage_change_sequence = ledger_.storage_change_sequence;
   status.transfer = create_transfer_report(ledger_);
+  status.restart = restarts_.get_progress();
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
   menus_.fill_cluster_status(status);
+  const bool lacks_histograms = has_histograms(ledger_.menus.run_menu.menu.version) &&
+                                !fill_histogram_totals(histogram_totals_, ledger_.run, status);
   status.menu.conditions_conflict = scheduler_.get_conditions().get_conflict();
   quality_.fill_reports(status);
 
@@ -135,11 +151,12 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.has_storage_pair = storage_.get_domains().spans_domains(usable);
   status.unmet_start_conditions = find_unmet_start_conditions(status);
   status.ready = std::ranges::none_of(status.filters, &FilterReport::preparing) &&
-                 status.unmet_start_conditions.empty() &&
+                 status.unmet_start_conditions.empty() && pools_.is_settled() &&
                  std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
                    return is_available(filter) && !filter.status.blocked_on;
                  });
   status.settled = !ledger_.is_run_open() && storage_.is_settled(now) &&
+                   (!lacks_histograms || now >= histogram_deadline_) &&
                    std::ranges::none_of(status.readouts, [&](const ReadoutReport& readout) {
                      return is_reporting(readout) && readout.status.held_bytes > 0;
                    });
@@ -164,16 +181,37 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   }
   subtract_common_lag(status.readouts, status.counters.load.queue_delay);
   for (uint16_t index = 0; index < settings_.members.filter_count; ++index) {
-    const FilterPool::Filter& filter = scheduler_.get_filters().get_filter(index);
+    const FilterState& filter = scheduler_.get_filters().get_filter(index);
     status.filters.emplace_back(
         FilterReport{filter.get_report(now), filter.is_excluded(Exclusion::kDraining),
-                     static_cast<uint64_t>(filter.load.count_events()), filter.decided_events});
+                     static_cast<uint64_t>(filter.load.count_events()) + filter.status.guest_count,
+                     scheduler_.get_filters().get_decided_count(index)});
+    status.filters.back().is_building = filter.load.block_count > 0;
+    if (!scheduler_.get_filters().get_pools().is_pooled(index))
+      status.filters.back().status.pool.reset();
   }
   for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     status.storage_nodes.push_back(storage_.create_report(node, progress_.mean_event_bytes, now));
   }
   for (const auto [role, index] : settings_.members.retired_nodes) {
     if (role == Role::kFilter) status.filters[index].retired = true;
+  }
+}
+
+bool ActiveManager::is_hung(NodeId process, Time now) const {
+  const auto is_overdue = [](const auto& report) { return report.age >= kReportTimeout; };
+  if (process.index >= settings_.get_node_count(process.role)) return false;
+  switch (process.role) {
+    case Role::kTrigger:
+      return is_overdue(trigger_.get_report(now));
+    case Role::kReadout:
+      return is_overdue(sources_.get_peer(process.index).get_report(now));
+    case Role::kFilter:
+      return is_overdue(scheduler_.get_filters().get_filter(process.index).get_report(now));
+    case Role::kStorage:
+      return is_overdue(storage_.create_report(process.index, progress_.mean_event_bytes, now));
+    default:
+      return false;
   }
 }
 

@@ -10,18 +10,19 @@ constexpr Duration kActivityLifetime = 1s;
 // Each filter may report hundreds of late sources.
 constexpr size_t kMaxLagVoterCount = 32;
 
-void add_load(const FilterPool::Filter& filter, FilterSummary& survey) {
-  const FilterPool::Load& load = filter.load;
+// The blocks of `filter` can use `pool_slot_count` slots.
+void add_load(const FilterState& filter, uint32_t pool_slot_count, FilterSummary& survey) {
+  const FilterLoad& load = filter.load;
   const FilterStatus& status = filter.status;
   survey.slot_count += status.slot_count;
   survey.occupied_slot_count += static_cast<double>(std::clamp<int64_t>(
-      load.unselected_event_count - load.unbuilt_event_count, 0, status.slot_count));
+      load.unselected_event_count - load.unbuilt_event_count, 0, pool_slot_count));
   survey.thread_utilization += status.counters.load.get_utilization();
   survey.link_utilization += status.counters.load.link_percent / 100.0;
   if (2 * load.byte_count <= static_cast<int64_t>(status.byte_credits)) return;
   // One event that is being stored holds the memory of its whole block.
   const bool is_storing = 2 * load.storing_event_count >= load.block_count &&
-                          load.unselected_event_count < status.slot_count;
+                          load.unselected_event_count < pool_slot_count;
   ++(is_storing || load.storing_event_count > load.unselected_event_count
          ? survey.storage_bound_count
          : survey.memory_bound_count);
@@ -51,15 +52,19 @@ void add_lag_votes(const std::vector<const FilterStatus*>& statuses, FilterSumma
 
 }  // namespace
 
-FilterSummary FilterSurveyor::survey_filters(const FilterPool& filters, size_t source_count,
+FilterSummary FilterSurveyor::survey_filters(const FilterTable& filters, size_t source_count,
                                              Time now) {
   FilterSummary survey;
   std::vector<const FilterStatus*> active_statuses;
   activities_.resize(filters.get_size());
   for (size_t index = 0; index < filters.get_size(); ++index) {
-    const FilterPool::Filter& filter = filters.get_filter(index);
+    const FilterState& filter = filters.get_filter(index);
     if (!filter.connected || filter.exclusions.any()) continue;
     ++survey.usable_count;
+    Activity& activity = activities_[index];
+    if (filter.load.block_count > 0) activity.build_end_time = now + kActivityLifetime;
+    const bool is_builder = !filters.get_pools().is_pooled(index) || now < activity.build_end_time;
+    survey.builder_count += is_builder ? 1 : 0;
     if (filter.is_silent) {
       survey.silent.add_filter(index);
       continue;
@@ -70,12 +75,12 @@ FilterSummary FilterSurveyor::survey_filters(const FilterPool& filters, size_t s
       continue;
     }
     if (status.blocked_on) ++survey.blocked_counts[find_blocker(status, source_count)];
-    add_load(filter, survey);
+    add_load(filter, filters.get_pools().count_slots(index), survey);
 
-    Activity& activity = activities_[index];
-    if (std::exchange(activity.decided_events, filter.decided_events) != filter.decided_events)
+    const uint64_t decided_count = filters.get_decided_count(index);
+    if (std::exchange(activity.decided_events, decided_count) != decided_count)
       activity.end_time = now + kActivityLifetime;
-    if (now < activity.end_time) active_statuses.push_back(&status);
+    if (is_builder && now < activity.end_time) active_statuses.push_back(&status);
   }
   add_lag_votes(active_statuses, survey);
   const auto working_count = static_cast<double>(

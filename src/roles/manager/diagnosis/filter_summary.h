@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "roles/manager/scheduling/filter_pool.h"
+#include "roles/manager/scheduling/filter_table.h"
 
 namespace talvik {
 
@@ -23,7 +23,8 @@ struct FilterSummary {
     Duration get_mean_lag() const { return lag_sum / static_cast<int64_t>(count); }
   };
 
-  size_t usable_count = 0;  ///< Connected and not excluded. All other fields are of these.
+  size_t usable_count = 0;   ///< Connected and not excluded. All other fields are of these.
+  size_t builder_count = 0;  ///< Without the members of a pool that only lend their slots.
   Group silent;
   Group stalled;
   /// By the peer whose answer is overdue. Its index is BusyCause::kNoIndex if it is one of many.
@@ -43,12 +44,13 @@ struct FilterSummary {
 class FilterSurveyor {
  public:
   /// Events wait for `source_count` sources.
-  FilterSummary survey_filters(const FilterPool& filters, size_t source_count, Time now);
+  FilterSummary survey_filters(const FilterTable& filters, size_t source_count, Time now);
 
  private:
   struct Activity {
     uint64_t decided_events = 0;
     Time end_time;
+    Time build_end_time;
   };
 
   std::vector<Activity> activities_;  // By filter.

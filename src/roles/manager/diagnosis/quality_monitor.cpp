@@ -36,6 +36,8 @@ void QualityMonitor::handle_commit(const LedgerEntry& entry) {
   for (const LedgerRecord& record : entry.records) {
     if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
       add_outcome(*outcome);
+    } else if (const auto* kept = std::get_if<KeptEvents>(&record)) {
+      for_each_outcome(*kept, [this](const BlockOutcome& part) { add_outcome(part); });
     } else if (const auto* rejected = std::get_if<RejectedEvents>(&record)) {
       if (suspects_.empty()) continue;
       for (const auto& [events, filter, assignment_count] : rejected->unpack_ranges()) {
@@ -91,7 +93,7 @@ void QualityMonitor::update_exclusions(EventNumber next_event, Time now) {
   size_t working_count = 0;
   size_t failing_count = 0;
   for (size_t index = 0; index < filters_.get_size(); ++index) {
-    const FilterPool::Filter& filter = filters_.get_filter(index);
+    const FilterState& filter = filters_.get_filter(index);
     if (!filter.connected) clear_suspect(index);
     if (filter.is_excluded(Exclusion::kFailing)) ++failing_count;
     if (filter.exclusions.none() && filter.has_reported_within(kReportTimeout, now))

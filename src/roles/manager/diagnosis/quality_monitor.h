@@ -4,7 +4,7 @@
 #include <set>
 
 #include "ledger/ledger_state.h"
-#include "roles/manager/scheduling/filter_pool.h"
+#include "roles/manager/scheduling/filter_table.h"
 
 namespace talvik {
 
@@ -18,7 +18,7 @@ namespace talvik {
 class QualityMonitor {
  public:
   /// `filters` must outlive the monitor.
-  explicit QualityMonitor(FilterPool& filters) : filters_(filters) {}
+  explicit QualityMonitor(FilterTable& filters) : filters_(filters) {}
 
   void handle_commit(const LedgerEntry& entry);
   /// Call periodically. The events from `next_event` on have not been assigned.
@@ -54,7 +54,7 @@ class QualityMonitor {
   void clear_suspect(uint16_t filter);
   void clear_suspects();
 
-  FilterPool& filters_;
+  FilterTable& filters_;
   std::map<SourceId, MissingFragments> missing_fragments_;
   std::map<uint16_t, uint64_t> selection_errors_;
   std::map<uint16_t, Suspect> suspects_;

@@ -11,7 +11,9 @@ constexpr Duration kLoadLifetime = 1s;
 Duration measure_fragment_lag(const SourceMonitor& sources, SourceId source, const RunClock& clock,
                               Time now) {
   const ReadoutStatus& status = sources.get_peer(source).status;
-  const EventNumber resolved_below = sources.estimate_resolved_below(source, now);
+  // Commits can overtake a status, and the clock has no time for a decided event.
+  const EventNumber resolved_below = std::max(sources.estimate_resolved_below(source, now),
+                                              clock.get_triggers().get_events().first);
   return resolved_below < status.capacity_end ? clock.get_event_age(resolved_below, now) : 0ns;
 }
 

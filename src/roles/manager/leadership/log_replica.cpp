@@ -17,6 +17,10 @@ constexpr Duration kHeartbeatInterval = 20ms;
 // times longer then, because etcd would be most of an idle cluster's load.
 constexpr int kIdleTimeFactor = 4;
 constexpr Duration kRetryInterval = 5ms;
+// Late events gain little from a prompt commit, and an overloaded manager gains from fewer entries.
+// So the interval between entries is at least this part of the oldest event's age, up to a limit.
+constexpr int kEventAgeDivisor = 50;
+constexpr Duration kMaxRaisedCommitInterval = 10ms;
 constexpr Duration kCheckpointInterval = 1s;
 // A larger checkpoint, as with a large menu, is written less often in proportion.
 constexpr int64_t kCheckpointBytesPerInterval = 32 << 10;
@@ -154,14 +158,18 @@ void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
 bool LogReplica::apply_snapshot(LogSnapshot& snapshot, Time now) {
   if (head_.first_sequence > tail_.get_next_sequence()) {
     if (!std::exchange(needs_checkpoint_, true)) return false;
+    if (uint16_t version = 0; Decoder(snapshot.checkpoint).read(version) && !check_version(version))
+      return false;
     if (!tail_.load_checkpoint(snapshot.checkpoint, head_.first_sequence)) {
-      refuse_log("its checkpoint is damaged or of an unknown version");
+      refuse_log("its checkpoint is damaged");
       return false;
     }
   }
   needs_checkpoint_ = false;
   const bool is_recent = is_current_ && read_time_ && now - *read_time_ < kLowPriorityDelay;
   for (Bytes& encoded : snapshot.entries) {
+    if (uint16_t version = 0; Decoder(encoded).read(version) && !check_version(version))
+      return false;
     const std::optional<LedgerEntry> entry = tail_.add_entry(std::move(encoded));
     if (!entry) {
       refuse_log(fmt::format("entry {} breaks the hash chain", tail_.get_next_sequence()));
@@ -170,10 +178,21 @@ bool LogReplica::apply_snapshot(LogSnapshot& snapshot, Time now) {
     listener_.handle_entry(*entry, is_recent, now);
   }
   tail_.trim_below(head_.first_sequence);
+  if (!check_version(get_state().version)) return false;
   if (tail_.get_next_sequence() <= head_.position.sequence) return false;
   if (head_.position == get_state().position) return true;
   refuse_log(fmt::format("it ends at entry {} and lacks entry {}, which this manager has read",
                          head_.position.sequence, get_state().position.sequence));
+  return false;
+}
+
+// Refuses the log, and returns false, unless this build can continue a ledger of `version`.
+bool LogReplica::check_version(uint16_t version) {
+  if (version <= kNewestClusterVersion) return true;
+  refuse_log(
+      fmt::format("it has cluster version {}, and this build ends at version {}; install the newer "
+                  "build again",
+                  version, kNewestClusterVersion));
   return false;
 }
 
@@ -219,8 +238,10 @@ bool LogReplica::check_witnesses(Time now) {
   return is_allowed;
 }
 
-bool LogReplica::is_entry_due(Time now) const {
-  return now >= entry_time_ + settings_.commit_interval;
+Time LogReplica::get_next_entry_time() const {
+  return entry_time_ +
+         std::max(settings_.commit_interval,
+                  std::min(oldest_event_age_ / kEventAgeDivisor, kMaxRaisedCommitInterval));
 }
 
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
@@ -234,7 +255,7 @@ void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now
     return write_.reset();
   }
   if (now >= checkpoint_time_ + kCheckpointInterval) {
-    write_->checkpoint = encode(get_state());
+    write_->checkpoint = encode_checkpoint(get_state());
     checkpoint_time_ =
         now + kCheckpointInterval * (std::ssize(write_->checkpoint) / kCheckpointBytesPerInterval);
     write_->next.first_sequence =
@@ -256,7 +277,7 @@ Time LogReplica::advance_writes(Time now) {
   const Time write_time =
       operation_time_ + (write_ ? kRetryInterval : get_time_factor() * kHeartbeatInterval);
   if (now < write_time) {
-    const Time entry_time = entry_time_ + settings_.commit_interval;
+    const Time entry_time = get_next_entry_time();
     return now < entry_time ? std::min(write_time, entry_time) : write_time;
   }
   if (!write_) prepare_write(std::nullopt);
@@ -274,6 +295,8 @@ void LogReplica::prepare_write(std::optional<LedgerEntry> entry) {
   write.next.ledger_id = get_state().ledger_id != 0 ? get_state().ledger_id : new_ledger_id_;
   ++write.next.write_count;
   if (!entry) return;
+  // No earlier release can need a new ledger.
+  entry->version = head_.position.sequence == 0 ? kNewestClusterVersion : get_state().version;
   entry->previous = head_.position;
   entry->epoch = write.next.epoch;
   entry->manager = manager_;

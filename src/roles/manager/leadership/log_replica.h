@@ -29,6 +29,8 @@ class LogReplica {
              OutcomeLog& log, Listener& listener);
 
   bool is_active() const { return active_; }
+  /// Standby: true if its last read of the log has reached the head.
+  bool is_current() const { return is_current_; }
   const LogHead& get_head() const { return head_; }
   const LedgerTail& get_tail() const { return tail_; }
   const LedgerState& get_state() const { return tail_.get_state(); }
@@ -57,8 +59,10 @@ class LogReplica {
 
   /// True if this manager is active and has no unresolved write.
   bool is_writable() const { return active_ && !write_ && !must_resign_; }
-  /// True if `manager.commit_interval` has passed since the last entry.
-  bool is_entry_due(Time now) const;
+  /// True if `manager.commit_interval`, or more while events are late, has passed since the last
+  /// entry.
+  bool is_entry_due(Time now) const { return now >= get_next_entry_time(); }
+  void set_oldest_event_age(Duration age) { oldest_event_age_ = age; }
   /// Writes an entry, and trims the log below `trim_sequence` as far as the checkpoint allows.
   /// An invalid entry is discarded instead, and `advance_writes` then resigns.
   void write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now);
@@ -68,11 +72,13 @@ class LogReplica {
   Time advance_writes(Time now);
 
  private:
+  Time get_next_entry_time() const;
   int get_time_factor() const;
   Duration get_failover_timeout(Time now) const;
   void set_head(const LogHead& head, Time now);
   void handle_snapshot(LogSnapshot snapshot, Time now);
   bool apply_snapshot(LogSnapshot& snapshot, Time now);
+  bool check_version(uint16_t version);
   void verify_witnesses();
   bool are_witnesses_overdue(Time now) const;
   bool check_witnesses(Time now);
@@ -103,6 +109,7 @@ class LogReplica {
   Time confirmation_time_;
   Time entry_time_;       // The start of the last write with an entry.
   Time checkpoint_time_;  // From which the interval to the next checkpoint counts.
+  Duration oldest_event_age_{};
 
   std::optional<Time> read_time_;  // The end of the last successful read.
   bool is_current_ = false;        // The tail had reached the head at that time.

@@ -58,9 +58,14 @@ std::vector<uint16_t> WatermarkTable::list_awaited_nodes(bool is_overdue) const 
   std::vector<uint16_t> absent_nodes;
   std::vector<uint16_t> empty_nodes;
   size_t holder_count = 0;
+  // A retired node is never awaited. But while the ledger has it as up, it gets the latest entries.
+  size_t absent_retiring_count = 0;
   for (NodeId node{Role::kStorage}; node.index < members_.storage_domains.size(); ++node.index) {
-    if (members_.is_retired(node) || foreign_nodes_.contains(node)) continue;
-    if (!current_nodes_.contains(node)) {
+    if (foreign_nodes_.contains(node)) continue;
+    if (members_.is_retired(node)) {
+      const bool is_retiring = tail_.get_state().get_storage(node.index).up;
+      absent_retiring_count += is_retiring && !current_nodes_.contains(node) ? 1 : 0;
+    } else if (!current_nodes_.contains(node)) {
       absent_nodes.push_back(node.index);
     } else if (witnesses_.at(node).position.sequence == 0) {
       empty_nodes.push_back(node.index);
@@ -71,8 +76,8 @@ std::vector<uint16_t> WatermarkTable::list_awaited_nodes(bool is_overdue) const 
   // An empty disk shows nothing about the log, except that the cluster may be new.
   const bool is_new_cluster = holder_count == 0 && tail_.get_first_sequence() == 1 &&
                               FailureDomains(members_).spans_domains(empty_nodes);
-  if (is_overdue && (is_new_cluster ? empty_nodes.size() : holder_count) >= absent_nodes.size())
-    return {};
+  const size_t witness_count = is_new_cluster ? empty_nodes.size() : holder_count;
+  if (is_overdue && witness_count >= absent_nodes.size() + absent_retiring_count) return {};
   return absent_nodes;
 }
 

@@ -17,7 +17,7 @@ constexpr Duration kUnrunnableTimeout = 10s;
 }  // namespace
 
 MenuController::MenuController(const ManagerSettings& settings, const LedgerState& ledger,
-                               FilterPool& filters, Transport& transport, uint64_t epoch, Time now)
+                               FilterTable& filters, Transport& transport, uint64_t epoch, Time now)
     : settings_(settings),
       seed_hash_(settings.menu.compute_settings_hash()),
       members_(settings.members),

@@ -24,7 +24,7 @@ class MenuController {
   using Translation = std::variant<Records, std::string>;
 
   /// The references must outlive it.
-  MenuController(const ManagerSettings& settings, const LedgerState& ledger, FilterPool& filters,
+  MenuController(const ManagerSettings& settings, const LedgerState& ledger, FilterTable& filters,
                  Transport& transport, uint64_t epoch, Time now);
 
   void handle_status(uint16_t filter, SelectionStatus status);
@@ -82,7 +82,7 @@ class MenuController {
   uint64_t seed_hash_;  // Of `settings_.menu`.
   const Membership& members_;
   const LedgerState& ledger_;
-  FilterPool& filters_;
+  FilterTable& filters_;
   SelectionMonitor monitor_;
   uint64_t epoch_;
   Time start_time_;

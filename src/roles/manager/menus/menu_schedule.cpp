@@ -14,8 +14,10 @@ void MenuSchedule::handle_commit() {
   const std::pair revision(ledger_.menus.revision, ledger_.menus.merged_change_count);
   if (std::exchange(revision_, revision) == revision) return;
   const RunMenu& run_menu = ledger_.menus.run_menu;
-  const CompactMenu unprescaled{run_menu.menu.code.compute_id(ledger_.run_menu_generation),
-                                describe_selection(run_menu.menu).compute_id()};
+  const CompactMenu unprescaled{
+      .selection_id = run_menu.menu.code.compute_id(ledger_.run_menu_generation),
+      .description_id = describe_selection(run_menu.menu).compute_id(),
+      .reduction = create_reduction(run_menu.menu)};
   menus_.clear();
   for (size_t version = 0; version <= run_menu.changes.size(); ++version) {
     CompactMenu menu = unprescaled;

@@ -17,7 +17,8 @@ constexpr size_t kMaxDescriptionCount = 16;
 std::string describe_mismatch(const SelectionState& state, uint64_t description_id) {
   if (state.phase == SelectionState::kFailed) return state.error;
   if (state.phase != SelectionState::kReady || state.description_id == description_id) return {};
-  return "its plug-in reports another version or other paths than the menu has, or has loaded "
+  return "its plug-in reports another version or other paths than the menu has, has booked other "
+         "histograms, or has loaded "
          "other dependencies or selection.files, which its log lists";
 }
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "roles/manager/scheduling/filter_pool.h"
+#include "roles/manager/scheduling/filter_table.h"
 #include "wire/menu_messages.h"
 
 namespace talvik {
@@ -21,7 +21,7 @@ class SelectionMonitor {
   };
 
   /// The references must outlive it.
-  SelectionMonitor(const Membership& members, const FilterPool& filters, Transport& transport)
+  SelectionMonitor(const Membership& members, const FilterTable& filters, Transport& transport)
       : members_(members), filters_(filters), transport_(transport) {}
 
   void handle_status(uint16_t filter, SelectionStatus status);
@@ -53,7 +53,7 @@ class SelectionMonitor {
   bool is_counted(uint16_t filter, Time now) const;
 
   const Membership& members_;
-  const FilterPool& filters_;
+  const FilterTable& filters_;
   Transport& transport_;
   std::map<uint16_t, Peer> peers_;
   std::map<uint64_t, SelectionDescription> descriptions_;

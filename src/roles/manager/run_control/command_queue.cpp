@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/syntax/node_selector.h"
+#include "roles/manager/restarts/upgrade_commands.h"
 #include "roles/manager/sources/mask_changes.h"
 #include "roles/manager/sources/resync.h"
 #include "roles/manager/storage/retention_commands.h"
@@ -17,11 +18,28 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxDeferredCount = 16;
 constexpr size_t kMaxRefusalCount = 2048;
 
+Notice create_late_deletion_notice(const Command& command, Time commit_time) {
+  return {.unix_time_ns = command.unix_time_ns,
+          .kind = Notice::kDeletion,
+          .severity = Severity::kWarning,
+          .code = "late_deletion",
+          .message =
+              fmt::format("the outcome log confirmed `{}` {:.1f} s after its receipt had "
+                          "expired; audit the destinations",
+                          describe_command(command), to_seconds(commit_time - command.deadline))};
+}
+
 }  // namespace
 
 CommandQueue::CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
-                           const LedgerState& ledger, MenuController& menus)
-    : settings_(settings), sources_(sources), ledger_(ledger), menus_(menus) {}
+                           const LedgerState& ledger, MenuController& menus,
+                           const ProcessDirectory& processes, HangPredicate is_hung)
+    : settings_(settings),
+      sources_(sources),
+      ledger_(ledger),
+      menus_(menus),
+      processes_(processes),
+      is_hung_(std::move(is_hung)) {}
 
 void CommandQueue::submit(const Command& command, Callback callback) {
   // A client repeats a command once it has stopped waiting for the earlier request.
@@ -74,11 +92,16 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
             ? unmask_.request_credit(find_sources_to_unmask(ledger_, command, triggered_end),
                                      trigger, now)
             : kConfirmed;
-    if (handshake == kWaiting || !menus_.prepare_command(command)) {
+    // A node may be reconnecting, and a new manager has yet to hear from the etcd members.
+    Time& first_time = pending_.front().first_attempt_time;
+    first_time = std::min(first_time, now);
+    const bool awaits_nodes =
+        now < first_time + kReportTimeout && needs_absent_nodes(command, processes_, is_hung_, now);
+    if (handshake == kWaiting || awaits_nodes || !menus_.prepare_command(command)) {
       defer_first();
       continue;
     }
-    Translation translation = validate_and_translate(command, triggered_end);
+    Translation translation = validate_and_translate(command, triggered_end, now);
     if (handshake == kTimedOut) translation = "the trigger did not confirm its new credit limit";
     if (const auto* reason = std::get_if<std::string>(&translation)) {
       refuse_first(*reason);
@@ -144,8 +167,13 @@ void CommandQueue::refuse_first(const std::string& reason) {
   answer_first(result);
 }
 
-void CommandQueue::handle_commit() {
+void CommandQueue::handle_commit(Time now) {
   if (!std::exchange(is_first_in_flight_, false)) return;
+  if (const Command& command = pending_.front().command; now >= command.deadline) {
+    pending_.push_back(
+        {{.kind = Command::kRecordNotices, .notices = {create_late_deletion_notice(command, now)}},
+         [](const CommandResult& /*result*/) {}});
+  }
   if (pending_.front().command.kind == Command::kRecordNotices)
     return answer_first({.run = ledger_.run});
   if (pending_.front().command.kind == Command::kPrescale && ledger_.pending_prescales) {
@@ -162,14 +190,15 @@ void CommandQueue::abandon_commands() {
 }
 
 CommandQueue::Translation CommandQueue::validate_and_translate(const Command& command,
-                                                               EventNumber triggered_end) const {
+                                                               EventNumber triggered_end,
+                                                               Time now) const {
   const RunScope scope = get_command_spec(command.kind).run_scope;
   const RunNumber expected_run = ledger_.run + (scope == RunScope::kNext ? 1 : 0);
   if (scope != RunScope::kStopped && command.run != 0 && command.run != expected_run) {
     return fmt::format("the command is for run {}, but the {} run is {}", command.run,
                        scope == RunScope::kNext ? "next" : "current", expected_run);
   }
-  Translation translation = translate_command(command, triggered_end);
+  Translation translation = translate_command(command, triggered_end, now);
   if (command.refusal_reason.empty() || std::holds_alternative<std::string>(translation)) {
     return translation;
   }
@@ -177,7 +206,8 @@ CommandQueue::Translation CommandQueue::validate_and_translate(const Command& co
 }
 
 CommandQueue::Translation CommandQueue::translate_command(const Command& command,
-                                                          EventNumber triggered_end) const {
+                                                          EventNumber triggered_end,
+                                                          Time now) const {
   switch (command.kind) {
     case Command::kStart:
       if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
@@ -210,6 +240,10 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
       for (LedgerRecord& record : records) std::get<Notice>(record).run = ledger_.run;
       return records.empty() ? Translation("it has no notice") : records;
     }
+    case Command::kRestart:
+    case Command::kCancelRestart:
+    case Command::kFinalize:
+      return translate_upgrade_command(command, ledger_, processes_, is_hung_, now);
     case Command::kPrune:
     case Command::kPruneBlocks:
     case Command::kRetireRun:

@@ -6,6 +6,7 @@
 #include "ledger/ledger_state.h"
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/menus/menu_controller.h"
+#include "roles/manager/restarts/upgrade_commands.h"
 #include "roles/manager/sources/source_monitor.h"
 #include "roles/manager/sources/unmask_handshake.h"
 #include "wire/command.h"
@@ -19,7 +20,8 @@ class CommandQueue {
 
   /// The references must outlive the queue.
   CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
-               const LedgerState& ledger, MenuController& menus);
+               const LedgerState& ledger, MenuController& menus, const ProcessDirectory& processes,
+               HangPredicate is_hung);
 
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
@@ -29,8 +31,9 @@ class CommandQueue {
   const UnmaskHandshake& get_unmask_handshake() const { return unmask_; }
   /// True if a command waits for nothing but the log. It need not wait for `commit_interval`.
   bool has_pending_command() const { return !pending_.empty(); }
-  /// Confirms the command of the last collect_records call, if there was one.
-  void handle_commit();
+  /// Confirms the command of the last collect_records call, if there was one. If it has committed
+  /// after its Command::deadline, a later entry gets a Notice::kDeletion.
+  void handle_commit(Time now);
   /// Answers every command with CommandResult::kNotActive.
   void abandon_commands();
 
@@ -40,6 +43,7 @@ class CommandQueue {
     Callback callback;
     bool is_committed = false;  // A `prescale` that waits for its luminosity block.
     bool is_prepared = false;   // An entry has announced this deletion.
+    Time first_attempt_time = kNever;
   };
   struct Refusal {
     uint64_t request_id = 0;
@@ -48,8 +52,9 @@ class CommandQueue {
   using Records = MenuController::Records;
   using Translation = MenuController::Translation;
 
-  Translation validate_and_translate(const Command& command, EventNumber triggered_end) const;
-  Translation translate_command(const Command& command, EventNumber triggered_end) const;
+  Translation validate_and_translate(const Command& command, EventNumber triggered_end,
+                                     Time now) const;
+  Translation translate_command(const Command& command, EventNumber triggered_end, Time now) const;
   Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
   Translation change_mask(const Command& command, EventNumber triggered_end) const;
   Translation change_drain(const Command& command) const;
@@ -62,6 +67,8 @@ class CommandQueue {
   const SourceMonitor& sources_;
   const LedgerState& ledger_;
   MenuController& menus_;
+  const ProcessDirectory& processes_;
+  HangPredicate is_hung_;
   UnmaskHandshake unmask_{ledger_};
   std::deque<Pending> pending_;
   std::vector<Pending> deferred_;  // They wait for other nodes, and later commands pass them.

@@ -54,9 +54,7 @@ std::optional<Duration> RunClock::get_upper_bound(Time time) const {
 void RunClock::raise_fired_end(EventNumber event) {
   if (event <= fired_end_) return;
   fired_end_ = event;
-  const TriggerSpan* span = triggers_.find_span(event - 1);
-  last_stamp_.reset();
-  if (span != nullptr && !span->times.empty()) last_stamp_ = span->get_time(event - 1);
+  last_stamp_ = triggers_.find_time(event - 1);
 }
 
 void RunClock::update_fired_end(Time now) {
@@ -72,13 +70,15 @@ Time RunClock::get_next_firing_time() const {
 
 Duration RunClock::get_event_age(EventNumber event, Time now) const {
   const TriggerSpan* span = triggers_.find_span(event);
-  const std::optional<Duration> run_time = get_upper_bound(now);
-  return span != nullptr && run_time ? std::max(*run_time - span->get_time(event), 0ns) : 0ns;
+  if (span == nullptr || !offset_) return 0ns;
+  return std::max(*get_upper_bound(now) - span->get_time(event), 0ns);
 }
 
 void RunClock::set_undecided_events(EventInterval undecided, Time now) {
-  if (std::exchange(oldest_event_, undecided.first) != undecided.first) oldest_event_time_.reset();
-  if (undecided.count_events() > 0 && !oldest_event_time_) oldest_event_time_ = now;
+  oldest_event_ = undecided.first;
+  if (oldest_event_ < std::min(dated_end_, undecided.end)) return;
+  dated_end_ = undecided.end;
+  oldest_event_time_ = undecided.count_events() > 0 ? std::optional(now) : std::nullopt;
 }
 
 Duration RunClock::get_oldest_event_age(Time now) const {

@@ -49,8 +49,8 @@ class RunClock {
   /// Notes after each commit that the ledger has counted the events up to `undecided.end`, and that
   /// `undecided.first` is the oldest without an outcome.
   void set_undecided_events(EventInterval undecided, Time now);
-  /// Like get_event_age for that event. Without its time, the age counts from when it became the
-  /// oldest.
+  /// Like get_event_age for that event. Without its time, the age counts from a call of
+  /// set_undecided_events that included it.
   Duration get_oldest_event_age(Time now) const;
 
  private:
@@ -66,6 +66,7 @@ class RunClock {
   std::optional<Duration> last_stamp_;
   EventNumber oldest_event_ = 0;
   std::optional<Time> oldest_event_time_;  // Unset while every counted event is decided.
+  EventNumber dated_end_ = 0;              // The lower events were counted by `oldest_event_time_`.
   RunTimeline timeline_;
 };
 

@@ -45,13 +45,20 @@ void collect_luminosity_blocks(const LedgerState& ledger, std::vector<LedgerReco
   }
 }
 
-// The lost files may return, but their triggers that were never sent get other stamps. No file has
-// the checksum `incarnation`. A decided event shows that all earlier triggers were sent.
-void revoke_checksums(const LedgerState& ledger, uint64_t incarnation,
+// A lost file may return, and a damaged one may have a copy, but their triggers that were never
+// sent get other stamps. No file has the incarnation as its checksum. A decided event shows that
+// all earlier triggers were sent.
+void revoke_checksums(const LedgerState& ledger, const TriggerStatus& trigger,
                       std::vector<LedgerRecord>& records) {
   for (TriggerProgress& block : ledger.pending_blocks.list_blocks()) {
-    block.checksum = incarnation;
-    if (block.interval.end_event > ledger.get_decided_end()) records.emplace_back(block);
+    const EventNumber first_unsent = std::max(block.interval.first_event, ledger.get_decided_end());
+    const bool is_damaged = std::ranges::any_of(trigger.unreadable_records, [&](auto events) {
+      return std::max(events.first, first_unsent) < std::min(events.end, block.interval.end_event);
+    });
+    const bool is_lost =
+        trigger.claim->is_record_missing && block.interval.end_event > ledger.get_decided_end();
+    block.checksum = trigger.incarnation;
+    if (is_damaged || is_lost) records.emplace_back(block);
   }
 }
 
@@ -77,8 +84,7 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
     records.emplace_back(
         declare_loss(ledger.run, {recorded_end, std::max(recorded_end, previous.issued_end)}));
   }
-  if (claim->is_record_missing && claim->is_software)
-    revoke_checksums(ledger, trigger.incarnation, records);
+  if (claim->is_software) revoke_checksums(ledger, trigger, records);
   const std::span progress = find_new_progress(ledger, trigger);
   records.insert(records.end(), progress.begin(), progress.end());
   const EventNumber issued_end = get_issued_end(ledger, progress);

@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "roles/manager/scheduling/scheduler.h"
+#include "wire/pool_messages.h"
 
 namespace talvik {
 namespace {
@@ -18,14 +19,15 @@ constexpr Duration kMaxExtraTime = 3s;
 void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
                                Duration receive_delay, Time now) {
   const Duration interval = now - std::exchange(check_time_, now).value_or(now);
-  filters_.update_rankings();
+  filters_.update_pooling();
   if (ledger_.is_run_open() && ledger_.state != RunState::kPaused) {
     statistics_.slot_seconds +=
         to_seconds(interval) * static_cast<double>(filters_.get_usable_slot_count());
   }
   hedge_budget_.add_time(interval);
   filters_.get_model().set_message_cost(transport_.get_message_cost(),
-                                        filters_.get_busy_filter_count());
+                                        filters_.get_busy_filter_count(),
+                                        filters_.get_pools().is_pooling());
   receive_delay += filters_.get_model().get_report_delay();
   std::vector<uint16_t> due_filters;
   for (; !check_queue_.empty() && check_queue_.top().first <= now; check_queue_.pop()) {
@@ -49,16 +51,20 @@ void Scheduler::schedule_check(uint16_t filter, Time time) {
 // the next check, which is in the past for a filter with a problem.
 Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
                              Time processed_time) {
-  const FilterPool::Filter& filter = filters_.get_filter(index);
+  const FilterState& filter = filters_.get_filter(index);
   if (filter.load.block_count == 0) return kNever;
+  // Only a queue that loses reports makes the interval this long, so one report may be missing.
+  const Duration report_time =
+      (filter.report_interval < config_.latency_limit ? 1 : 2) * filter.report_interval;
   // On an overloaded host, reports are as late as builds are slow.
   const Time silence_time =
-      filter.contact_time + filter.report_interval +
-      std::max(config_.hedge_timeout, std::min(2 * filters_.get_farm_costs().get_build_time(),
+      filter.contact_time + report_time +
+      std::max(config_.hedge_timeout, std::min(2 * filters_.get_model().get_build_time(),
                                                filters_.get_model().get_max_queue_time()));
   if (!filter.is_silent && processed_time > silence_time) {
     spdlog::info("filter={} is silent with event_count={}", index, filter.load.count_events());
     filters_.mark_silent(index);
+    probe_pool(index, std::nullopt);
   }
   bool has_problem = filter.status.blocked_on.has_value();
   int64_t stalled_count = 0;
@@ -67,10 +73,16 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
       cancel_attempt(index, attempt);
       continue;
     }
+    const bool was_stalled = attempt.is_stalled;
     attempts_.set_stalled(
-        attempt,
+        index, attempt,
         filter.is_silent || (attempt.is_built ? is_storage_stalled(index, attempt, is_responsive)
                                               : is_build_stalled(index, attempt, is_responsive)));
+    if (const std::optional<NodeId> peer = filter.status.blocked_on;
+        attempt.is_stalled && !was_stalled && peer && peer->role == Role::kReadout &&
+        is_responsive(*peer)) {
+      probe_pool(index, peer->index);
+    }
     stalled_count += attempt.is_stalled ? attempt.held_count : 0;
     has_problem |=
         attempt.is_stalled || attempt.assignment_count > 1 ||
@@ -81,6 +93,17 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
   max_stalled_count_ = std::max(max_stalled_count_, stalled_count);
   return has_problem ? processed_time
                      : std::min(silence_time, processed_time + config_.hedge_timeout);
+}
+
+// What has stopped filter `index` may have stopped its rack. The idle filters there would each take
+// blocks and cost a timeout, so they must first answer, and reach `source`.
+void Scheduler::probe_pool(uint16_t index, std::optional<SourceId> source) {
+  for (const uint16_t member : filters_.get_pools().get_members(index)) {
+    const FilterState& filter = filters_.get_filter(member);
+    if (filter.is_silent || filter.status.blocked_on || filter.load.block_count > 0) continue;
+    filters_.mark_silent(member);
+    transport_.send({Role::kFilter, member}, PoolProbe{source});
+  }
 }
 
 // Events that have waited long for their attempt are in an overload, where a hedge would only join
@@ -94,13 +117,13 @@ Duration Scheduler::get_backoff(const Attempt& attempt) const {
 // may have ended since the filter's last report.
 bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
                                  const std::function<bool(NodeId)>& is_responsive) const {
-  const FilterPool::Filter& state = filters_.get_filter(filter);
+  const FilterState& state = filters_.get_filter(filter);
   const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
                                   state.report_send_time) -
                        std::max(attempt.start_time, source_outage_time_);
   attempt.usual_build_time =
-      std::max({attempt.usual_build_time, filters_.get_farm_costs().get_build_time(),
-                filters_.get_costs(filter).get_build_time()});
+      std::max({attempt.usual_build_time, filters_.get_model().get_build_time(),
+                filters_.get_pools().get_build_costs(filter).get_build_time()});
   const Duration usual_time = attempt.usual_build_time + filters_.get_model().get_round_trip();
   Duration extra_time = get_backoff(attempt) + kBuildTimeoutFactor * usual_time;
   if (const auto peer = state.status.blocked_on; peer && peer->role == Role::kReadout) {
@@ -110,13 +133,17 @@ bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
   return age > std::max(config_.hedge_timeout, extra_time);
 }
 
-// An event in the selection of a live filter is never stalled: it would take as long elsewhere,
-// and the filter enforces `selection.timeout`.
+// An event in the selection of a live filter would take as long elsewhere, and the filter enforces
+// `selection.timeout`. But a builder that cannot store stops selecting once products fill its
+// memory, and its unselected events would then keep the slot credit of its whole pool.
 bool Scheduler::is_storage_stalled(uint16_t filter, const Attempt& attempt,
                                    const std::function<bool(NodeId)>& is_responsive) const {
-  const FilterPool::Filter& state = filters_.get_filter(filter);
+  const FilterState& state = filters_.get_filter(filter);
   const std::optional<NodeId> peer = state.status.blocked_on;
-  if (!peer || std::ranges::count(attempt.stages, EventStage::kStoring) == 0) return false;
+  const bool may_block_pool =
+      state.status.is_storage_unreachable && filters_.get_pools().is_pooled(filter);
+  if (!peer || (!may_block_pool && std::ranges::count(attempt.stages, EventStage::kStoring) == 0))
+    return false;
   // The status names one node, so a readout may hide a storage node.
   const Time progress_time = is_responsive(*peer) ? state.report_send_time : stored_start_time_;
   // While batches are being stored, this one may only be waiting for its turn.

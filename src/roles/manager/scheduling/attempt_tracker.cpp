@@ -8,11 +8,15 @@ namespace talvik {
 namespace {
 
 // Returns `sign` times the build credits that `attempt` uses.
-FilterPool::Load get_build_load(const AttemptTracker::Attempt& attempt, int64_t sign) {
+FilterLoad get_build_load(const AttemptTracker::Attempt& attempt, int64_t sign) {
   if (attempt.is_built) return {};
   return {.unbuilt_block_count = sign,
           .unbuilt_event_count = sign * attempt.events.count,
           .unbuilt_byte_count = sign * static_cast<int64_t>(attempt.estimated_bytes)};
+}
+
+bool has_events(const FilterLoad& change) {
+  return change.unselected_event_count != 0 || change.storing_event_count != 0;
 }
 
 }  // namespace
@@ -31,7 +35,7 @@ std::optional<EventHolder> AttemptTracker::find_event(uint16_t filter, EventNumb
   for (const Attempt& attempt : attempts_[filter]) {
     const EventNumber index = event - attempt.events.first;
     if (index < attempt.events.count && attempt.stages[index] != EventStage::kEnded)
-      return EventHolder{filter, attempt.stages[index]};
+      return EventHolder{filter, attempt.stages[index], attempt.start_time};
   }
   return std::nullopt;
 }
@@ -63,7 +67,7 @@ void AttemptTracker::set_backlog_end(EventNumber event) {
 }
 
 void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
-  FilterPool::Load load = get_build_load(attempt, 1);
+  FilterLoad load = get_build_load(attempt, 1);
   load.block_count = 1;
   load.byte_count = static_cast<int64_t>(attempt.estimated_bytes);
   for (uint32_t index = 0; index < attempt.events.count; ++index) {
@@ -89,14 +93,26 @@ void AttemptTracker::mark_built(uint16_t filter, Attempt& attempt) {
   attempt.is_built = true;
 }
 
-void AttemptTracker::advance_event(uint16_t filter, Attempt& attempt, uint32_t index,
-                                   EventStage stage, uint32_t max_block_size) {
+void AttemptTracker::advance_events(uint16_t filter, Attempt& attempt,
+                                    const AttemptProgress& progress) {
+  FilterLoad change;
+  for (const uint32_t index : progress.storing_indices)
+    advance_event(attempt, index, EventStage::kStoring, kMaxBlockEvents, change);
+  for (const RejectedEvent& rejected : progress.rejected)
+    advance_event(attempt, rejected.index, EventStage::kEnded, kMaxBlockEvents, change);
+  if (has_events(change)) filters_.add_load(filter, change);
+}
+
+void AttemptTracker::advance_event(Attempt& attempt, uint32_t index, EventStage stage,
+                                   uint32_t max_block_size, FilterLoad& change) {
   if (index >= attempt.stages.size() || attempt.stages[index] >= stage) return;
-  FilterPool::Load change{.storing_event_count = stage == EventStage::kStoring ? 1 : 0};
-  --(std::exchange(attempt.stages[index], stage) == EventStage::kStoring
-         ? change.storing_event_count
-         : change.unselected_event_count);
-  filters_.add_load(filter, change);
+  if (stage == EventStage::kStoring) ++change.storing_event_count;
+  if (std::exchange(attempt.stages[index], stage) == EventStage::kStoring) {
+    --change.storing_event_count;
+  } else {
+    --change.unselected_event_count;
+    if (attempt.is_stalled) --change.stalled_event_count;
+  }
   if (stage != EventStage::kEnded) return;
   --attempt.held_count;
   if (is_backlog(attempt)) --backlog_count_;
@@ -108,14 +124,23 @@ void AttemptTracker::advance_event(uint16_t filter, Attempt& attempt, uint32_t i
 void AttemptTracker::end_events(uint16_t filter, Attempt& attempt, EventRange events,
                                 uint32_t max_block_size) {
   const EventNumber end = std::min(events.get_end(), attempt.events.get_end());
-  for (EventNumber event = std::max(events.first, attempt.events.first); event < end; ++event) {
-    advance_event(filter, attempt, event - attempt.events.first, EventStage::kEnded,
-                  max_block_size);
-  }
+  FilterLoad change;
+  for (EventNumber event = std::max(events.first, attempt.events.first); event < end; ++event)
+    advance_event(attempt, event - attempt.events.first, EventStage::kEnded, max_block_size,
+                  change);
+  if (has_events(change)) filters_.add_load(filter, change);
 }
 
-void AttemptTracker::set_stalled(Attempt& attempt, bool is_stalled) {
+void AttemptTracker::drop_events(uint16_t filter, Attempt& attempt) {
+  RetryQueue orphans = std::exchange(orphans_, {});
+  end_events(filter, attempt, attempt.events);
+  orphans_ = std::move(orphans);
+}
+
+void AttemptTracker::set_stalled(uint16_t filter, Attempt& attempt, bool is_stalled) {
   if (std::exchange(attempt.is_stalled, is_stalled) == is_stalled) return;
+  const int64_t count = std::ranges::count(attempt.stages, EventStage::kUnselected);
+  filters_.add_load(filter, {.stalled_event_count = is_stalled ? count : -count});
   for (uint32_t index = 0; index < attempt.events.count; ++index) {
     if (attempt.stages[index] == EventStage::kEnded) continue;
     const EventNumber number = attempt.events.first + index;

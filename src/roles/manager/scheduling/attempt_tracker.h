@@ -1,13 +1,14 @@
 #pragma once
 
 #include "roles/manager/scheduling/event_table.h"
-#include "roles/manager/scheduling/filter_pool.h"
+#include "roles/manager/scheduling/filter_table.h"
 
 namespace talvik {
 
 struct EventHolder {
   uint16_t filter = 0;
   EventStage stage = EventStage::kUnselected;
+  Time start_time;  ///< Of its attempt.
 };
 
 /// Knows which filter holds which events. It charges them to the filter's credits, and queues each
@@ -31,7 +32,7 @@ class AttemptTracker {
   };
   using RetryQueue = std::multimap<EventNumber, Retry>;  ///< By first event.
 
-  AttemptTracker(EventTable& events, FilterPool& filters) : events_(events), filters_(filters) {}
+  AttemptTracker(EventTable& events, FilterTable& filters) : events_(events), filters_(filters) {}
 
   /// The attempts of `filter`. Adding and erasing attempts invalidates them.
   std::span<Attempt> get_attempts(uint16_t filter);
@@ -52,25 +53,30 @@ class AttemptTracker {
 
   void add_attempt(uint16_t filter, Attempt attempt);
   void mark_built(uint16_t filter, Attempt& attempt);
-  /// Moves event `index` of `attempt` forward to `stage`, unless it is there or further already. If
-  /// that leaves it without an attempt, its next block has at most `max_block_size` events.
-  void advance_event(uint16_t filter, Attempt& attempt, uint32_t index, EventStage stage,
-                     uint32_t max_block_size = kMaxBlockEvents);
-  /// Advances to kEnded those of `events` that are in `attempt`.
+  /// Moves the events that `progress` names forward to their stages.
+  void advance_events(uint16_t filter, Attempt& attempt, const AttemptProgress& progress);
+  /// Advances to kEnded those of `events` that are in `attempt`. If that leaves one without an
+  /// attempt, its next block has at most `max_block_size` events.
   void end_events(uint16_t filter, Attempt& attempt, EventRange events,
                   uint32_t max_block_size = kMaxBlockEvents);
-  void set_stalled(Attempt& attempt, bool is_stalled);
+  /// Ends all events of `attempt`, and does not queue them.
+  void drop_events(uint16_t filter, Attempt& attempt);
+  void set_stalled(uint16_t filter, Attempt& attempt, bool is_stalled);
   /// True if some event that `attempt` holds has no outcome.
   bool is_needed(const Attempt& attempt);
   void erase_ended_attempts(uint16_t filter);
 
  private:
   std::optional<EventHolder> find_event(uint16_t filter, EventNumber event) const;
+  /// Does nothing if event `index` is at `stage` or further. The caller adds `change` to the
+  /// filter.
+  void advance_event(Attempt& attempt, uint32_t index, EventStage stage, uint32_t max_block_size,
+                     FilterLoad& change);
   void deactivate_event(EventNumber number);
   void queue_event(EventNumber number, RetryQueue& queue, uint32_t max_block_size);
 
   EventTable& events_;
-  FilterPool& filters_;
+  FilterTable& filters_;
   std::vector<std::vector<Attempt>> attempts_;  // By filter.
   RetryQueue orphans_;
   RetryQueue hedges_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "roles/manager/scheduling/cost_model.h"
+#include "roles/manager/scheduling/farm_model.h"
 
 namespace talvik {
 
@@ -10,7 +10,7 @@ constexpr bool is_nearly_exhausted(uint64_t used_count, uint64_t free_count) {
 }
 
 /// Decides how the farm is shared between *fresh* events, which can still meet the latency limit,
-/// and the *backlog* of those that cannot (docs/scheduling.md, journal/backlog-drain.md).
+/// and the *backlog* of those that cannot (docs/internals/scheduling.md, journal/backlog-drain.md).
 class BacklogPolicy {
  public:
   /// What the next block of the backlog may take.
@@ -23,9 +23,8 @@ class BacklogPolicy {
   };
   struct Pressure {
     bool is_busy = false;
-    bool is_nearly_full = false;  ///< A readout buffer, the release gaps or the assignment window.
+    bool is_nearly_full = false;  ///< A readout buffer, or the space on the storage nodes.
     uint64_t undecided_count = 0;
-    Duration backlog_age{};  ///< Of the oldest unassigned event of the backlog; 0 without one.
   };
   /// The events that filters hold, and their slots.
   struct Load {
@@ -45,24 +44,23 @@ class BacklogPolicy {
   void reset_run();
 
   /// Returns `std::nullopt` if the selection is so slow that no order would meet the limit.
-  std::optional<AgeLimits> get_age_limits(const CostModel& costs) const;
+  std::optional<AgeLimits> get_age_limits(const SelectionCosts& costs) const;
   bool is_oldest_first() const {
-    return shortage_.is_overload || is_overdue_ || is_every_block_late_ || pressure_.is_busy ||
+    return shortage_.is_overload || is_every_block_late_ || pressure_.is_busy ||
            pressure_.is_nearly_full;
   }
   Share get_share(const Load& load) const;
   /// True if `share` allows a block of `block_size` events for a filter with `costs`. A negative
   /// `free_slot_count` is its queue.
-  bool has_room(Share share, uint32_t block_size, const CostModel& costs, uint32_t slot_count,
-                double free_slot_count) const;
+  bool has_room(Share share, uint32_t block_size, const BlockTarget& target) const;
 
   /// Call it periodically.
   void update_pressure(const Pressure& pressure, Time now);
   /// Events up to `oldest_age` have joined the backlog. Without `has_fresh_events`, even the last
-  /// trigger is late.
-  void handle_deferral(Duration oldest_age, bool has_fresh_events, Time now);
-  /// A block has been assigned for the first time.
-  void handle_assignment(Time now);
+  /// trigger is late. With `had_backlog`, older events were in it already.
+  void handle_deferral(Duration oldest_age, bool has_fresh_events, bool had_backlog, Time now);
+  /// A block has been assigned that is no retry.
+  void handle_assignment(uint32_t event_count, bool is_backlog, Time now);
   /// `is_incomplete` means that most events of this block of the backlog lack a fragment.
   void handle_backlog_build(bool is_incomplete) { is_incomplete_ = is_incomplete; }
   /// `event_count` outcomes were reported `latency` after their triggers, or with `is_backlog`
@@ -93,9 +91,9 @@ class BacklogPolicy {
   Time stall_end_time_;
   Shortage shortage_;
   bool is_incomplete_ = false;
-  Duration drain_time_{};    // The backlog's age, without the stalls.
-  bool is_overdue_ = false;  // Until the backlog is gone.
-  double window_ = 0;        // The events of the backlog that filters may hold.
+  // The fresh events that were assigned since the last block of the backlog, beyond their share.
+  int64_t fresh_lead_ = 0;
+  double window_ = 0;  // The events of the backlog that filters may hold.
   // The first late outcome since the last one that met the limit.
   std::optional<Time> late_time_;
   bool is_every_block_late_ = false;

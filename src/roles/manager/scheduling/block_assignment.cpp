@@ -22,7 +22,7 @@ Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes,
   if (!has_begun_assigning_ && clock_.get_fired_end() > ledger_.decided_below)
     add_early_outcomes(now);
   track_available_events(available_below, now);
-  const FilterPool::Load& load = filters_.get_total_load();
+  const FilterLoad& load = filters_.get_total_load();
   for (const int64_t max_count = load.count_events() + kMaxEventsPerCall;
        load.count_events() < max_count;) {
     if (assign_retry(attempts_.get_orphans(), false, now)) continue;
@@ -60,16 +60,16 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
       return false;
     }
     std::optional<uint16_t> filter =
-        filters_.choose_filter(events_.get_event(first).last_filter, now);
+        filters_.choose_builder(events_.get_event(first).last_filter, now);
     if (!filter) {
-      filter = filters_.choose_filter(std::nullopt, now);
+      filter = filters_.choose_builder(std::nullopt, now);
       if (!filter) return false;
       if (is_hedge && attempts_.find_holder(first)) {
         ++entry;
         continue;
       }
     }
-    const uint32_t size = std::min(get_block_size(*filter, 0ns, now), retry.max_block_size);
+    const uint32_t size = std::min(get_block_size(*filter, 0ns), retry.max_block_size);
     const EventRange events =
         find_block(first, std::min({retry.end, first + size, clock_.get_fired_end()}));
     queue.erase(entry);
@@ -112,17 +112,18 @@ bool Scheduler::is_source_late() const {
 }
 
 void Scheduler::defer_late_events(Time now) {
-  const auto limits = backlog_.get_age_limits(filters_.get_farm_costs());
+  const auto limits = backlog_.get_age_limits(filters_.get_model().get_selection_costs());
   const EventNumber available_below = available_times_.back().first;
   if (!limits || available_below <= fresh_event_) return;
   const Duration age = clock_.get_event_age(fresh_event_, now);
   if (age <= limits->max_age || is_source_late()) return;
   const EventNumber first_fresh_event =
       clock_.get_triggers().find_unfired_event(*clock_.get_upper_bound(now) - limits->fresh_age);
+  const bool had_backlog = next_event_ < fresh_event_;
   fresh_event_ = events_.find_unassigned(std::min(first_fresh_event, available_below));
   attempts_.set_backlog_end(fresh_event_);
   const Duration newest_age = clock_.get_event_age(clock_.get_fired_end() - 1, now);
-  backlog_.handle_deferral(age, newest_age <= limits->max_age, now);
+  backlog_.handle_deferral(age, newest_age <= limits->max_age, had_backlog, now);
 }
 
 // Assigns one block from `first_event` on. If it cannot, returns the time of the next try.
@@ -130,8 +131,9 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
                                             Time now) {
   const EventNumber available_below = available_times_.back().first;
   if (available_below <= first_event || !has_farm_credit()) return kNever;
-  const std::optional<uint16_t> filter = filters_.choose_filter(std::nullopt, now);
+  const std::optional<uint16_t> filter = filters_.choose_builder(std::nullopt, now);
   if (!filter) return kNever;
+  const BlockTarget target = filters_.get_pools().get_target(*filter);
 
   // The wait for a block to fill comes out of its budget. A longer wait is a queue, which larger
   // blocks clear faster.
@@ -139,28 +141,23 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   const Time available_time =
       std::ranges::upper_bound(available_times_, std::pair(first_event, kNever))->second;
   const Duration fill_timeout =
-      std::min(config_.flush_timeout,
-               config_.block_events > 0
-                   ? Duration::max()
-                   : model.get_fill_timeout(filters_.get_costs(*filter), ledger_.source_count));
+      std::min(config_.flush_timeout, config_.block_events > 0
+                                          ? Duration::max()
+                                          : model.get_fill_timeout(target, ledger_.source_count));
   const Duration fill_time = std::min(now - available_time, fill_timeout);
   const Duration queue_time =
       std::min(now - available_time - fill_time,
                share == BacklogPolicy::kAllCredit ? model.get_max_queue_time() : 0ns);
-  uint32_t size = get_block_size(*filter, queue_time - fill_time, now);
+  uint32_t size = get_block_size(*filter, queue_time - fill_time);
   if (is_source_late()) {
     // Undelivered events wait for their source and not for a filter, so they form no queue.
     const uint64_t delivered_count =
         EventInterval{first_event, source_position_.first}.count_events();
     const uint64_t undelivered_size =
-        std::min<uint64_t>(get_block_size(*filter, -fill_time, now), kMaxUndeliveredBlockEvents);
+        std::min<uint64_t>(get_block_size(*filter, -fill_time), kMaxUndeliveredBlockEvents);
     size = std::min<uint64_t>(size, std::max(delivered_count, undelivered_size));
   }
-  if (!backlog_.has_room(share, size, filters_.get_costs(*filter),
-                         filters_.get_filter(*filter).status.slot_count,
-                         filters_.estimate_free_slots(*filter, now))) {
-    return kNever;
-  }
+  if (!backlog_.has_room(share, size, target)) return kNever;
   const EventNumber full_end = first_event + size;
   if (available_below < std::min(full_end, find_boundary(first_event)) &&
       fill_time < fill_timeout) {
@@ -172,7 +169,7 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   const Duration age = clock_.get_event_age(first_event, now);
   const Duration fresh_age = first_event < fresh_event_ ? 0ns : age;
   send_assignment(*filter, events, {{}, now, false, fresh_age});
-  backlog_.handle_assignment(now);
+  backlog_.handle_assignment(events.count, first_event < fresh_event_, now);
   ++statistics_.block_count;
   statistics_.add_events(
       FarmStatistics::kAssignment, events.count,
@@ -181,21 +178,17 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
 }
 
 bool Scheduler::has_farm_credit() const {
-  const FilterPool::Load& load = filters_.get_total_load();
+  const FilterLoad& load = filters_.get_total_load();
   return filters_.get_model().has_build_credit(load.unbuilt_block_count, load.unbuilt_event_count,
                                                ledger_.source_count);
 }
 
-uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget, Time now) const {
+uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget) const {
   const FilterStatus& status = filters_.get_filter(filter).status;
-  const CostModel& costs = filters_.get_costs(filter);
-  const FarmModel& model = filters_.get_model();
-  const double size =
-      config_.block_events > 0
-          ? config_.block_events
-          : model.get_block_size(costs, model.get_block_budget(costs) + extra_budget,
-                                 status.slot_count, filters_.estimate_free_slots(filter, now),
-                                 event_bytes_);
+  const double size = config_.block_events > 0 ? config_.block_events
+                                               : filters_.get_model().get_block_size(
+                                                     filters_.get_pools().get_target(filter),
+                                                     extra_budget, event_bytes_);
   const uint64_t memory_per_event = event_bytes_ + ledger_.source_count * sizeof(FragmentLocation);
   const double max_size = kMaxBlockMemoryShare * static_cast<double>(status.byte_credits) /
                           static_cast<double>(memory_per_event + 1);
@@ -236,16 +229,19 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt atte
       .trigger_times = clock_.get_triggers().get_times(events),
       .menu_id = menus_.announce_menu(filter, events.first),
       .send_time = now.time_since_epoch(),
-      .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
+      .report_policy = {model.get_report_interval()},
       .luminosity_block = menus_.get_luminosity_block(events.first),
-      .trigger_types = clock_.get_triggers().get_types(events)};
+      .trigger_types = clock_.get_triggers().get_types(events),
+      .run_time = clock_.get_upper_bound(now).value_or(0ns),
+      .is_pooled = filters_.get_pools().is_pooled(filter)};
   static_cast<HeldBlock&>(attempt) = {
       ledger_.run, assignment.attempt,
       events,      assignment.estimated_bytes,
       false,       std::vector(events.count, EventStage::kUnselected)};
   add_attempt(filter, std::move(attempt), model.get_report_interval());
   assignment.report_policy.awaits_build = !filters_.get_filter(filter).costs ||
-                                          !filters_.has_build_credit(filter) || !has_farm_credit();
+                                          !filters_.get_pools().has_build_credit(filter) ||
+                                          !has_farm_credit();
   transport_.send({Role::kFilter, filter}, assignment);
   if (!is_hedge) return;
   hedge_budget_.charge_hedge(events.count);

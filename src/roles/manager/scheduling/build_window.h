@@ -7,7 +7,8 @@
 
 namespace talvik {
 
-/// Limits the events that the whole farm has assigned and not yet built (docs/scheduling.md).
+/// Limits the events that the whole farm has assigned and not yet built
+/// (docs/internals/scheduling.md).
 ///
 /// By Little's law, a farm without a queue holds its rate times the time of an uncontended build.
 /// The window is at least twice that. Builds that take longer either share a queue, or are slow for

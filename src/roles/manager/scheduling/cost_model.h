@@ -27,22 +27,19 @@ struct TransferCost {
   }
 };
 
-/// What building and selecting cost one filter, learnt from its reports. All times are seconds.
-class CostModel {
+/// What building costs one filter, learnt from its reports.
+class BuildCosts {
  public:
   /// `own_seconds` is the part of the transfer time that is due to this filter.
   void add_build(const BuildTimes& times, double own_seconds, uint32_t event_count, Time now);
-  void add_selections(const SelectionTimes& times);
   /// Forgets the transfers, so that a copy can measure another filter's link.
   void reset_transfers();
 
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }
-  /// It errs upwards while there are few verdicts, because the first ones are the fastest.
-  double get_selection_mean() const { return selection_seconds_.get_value() * selection_margin_; }
-  /// The standard deviation, of times that are capped at the latency limit.
-  double get_selection_deviation() const;
-  /// The time by which one more event delays the next: in the slots, or on the link.
-  double get_event_cost(uint32_t slot_count) const;
+  /// The mean of `own_seconds`.
+  double get_transfer_seconds() const { return transfer_seconds_.get_value(); }
+  /// The same for one event.
+  double get_event_seconds() const { return event_transfer_seconds_.get_value(); }
   /// The line through two points: the transfer of a single event, which takes
   /// `single_event_seconds`, and the recent larger transfer that had the highest rate. Contention
   /// therefore does not raise it.
@@ -51,21 +48,41 @@ class CostModel {
   uint64_t get_transfer_count() const { return transfer_count_; }
 
  private:
-  static constexpr double kEventWindow = 512;
-  static constexpr double kFirstVerdictMargin = 4;
-
-  MovingAverage selection_seconds_{kEventWindow, to_seconds(kDefaultLatencyLimit) / 2};
-  uint64_t selection_count_ = 0;
-  double selection_margin_ = 1;
-  MovingAverage capped_seconds_{kEventWindow};
-  MovingAverage capped_square_seconds_{kEventWindow};
   MovingAverage build_seconds_{kSampleWindow};
+  MovingAverage transfer_seconds_{kSampleWindow};
   MovingAverage event_transfer_seconds_{kSampleWindow};
   RecentMinimum fastest_byte_seconds_{kCostDoublingTime};
   double fastest_byte_count_ = 0;
   uint32_t fastest_event_count_ = 0;
   uint64_t transfer_count_ = 0;
   bool was_single_event_ = false;
+};
+
+/// What selecting an event costs one slot pool, learnt from its reports. All times are seconds.
+class SelectionCosts {
+ public:
+  /// `times` must have at least one event.
+  void add_selections(const SelectionTimes& times);
+
+  /// For how long an event occupies a slot. It errs upwards while there are few verdicts, because
+  /// the first ones are the fastest.
+  double get_mean() const { return slot_seconds_.get_value() * margin_; }
+  /// Of the verdicts so far, capped at the latency limit. Unlike the mean, it has no hand-over
+  /// time.
+  double get_verdict_seconds() const { return capped_seconds_.get_value(); }
+  /// The standard deviation, of times that are capped at the latency limit.
+  double get_deviation() const;
+
+ private:
+  static constexpr double kEventWindow = 512;
+  static constexpr double kFirstVerdictMargin = 4;
+  static constexpr double kInitialSeconds = to_seconds(kDefaultLatencyLimit) / 2;
+
+  MovingAverage slot_seconds_{kEventWindow, kInitialSeconds};
+  MovingAverage capped_seconds_{kEventWindow, kInitialSeconds};
+  MovingAverage capped_square_seconds_{kEventWindow};
+  uint64_t event_count_ = 0;
+  double margin_ = 1;
 };
 
 }  // namespace talvik

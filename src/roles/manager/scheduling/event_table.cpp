@@ -2,11 +2,19 @@
 
 namespace talvik {
 
+void EventTable::prefetch_events(const AttemptProgress& progress) const {
+  const auto page = pages_.find(progress.events.first / kPageSize);
+  if (page == pages_.end()) return;
+  for (const RejectedEvent& rejected : progress.rejected) {
+    const size_t offset = progress.events.first % kPageSize + rejected.index;
+    if (offset < kPageSize) __builtin_prefetch(&page->second[offset], 1);
+  }
+}
+
 EventNumber EventTable::find_unassigned(EventNumber event) {
   for (;; ++event) {
     if (event % kPageSize == 0) event = ledger_.find_undecided(event).first;
-    const Event& state = get_event(event);
-    if (state.assignment_count == 0 && !state.has_outcome) return event;
+    if (get_event(event).needs_attempt()) return event;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "ledger/ledger_state.h"
+#include "wire/filter_messages.h"
 
 namespace talvik {
 
@@ -14,6 +15,7 @@ class EventTable {
     uint16_t last_filter = 0;
     uint16_t active_attempt_count = 0;  ///< The attempts that hold it and are not stalled.
     bool has_outcome = false;           ///< Committed, or waiting for its commit.
+    CompactDuration selection_time;     ///< Of a rejection that waits for its commit.
 
     bool needs_attempt() const { return !has_outcome && active_attempt_count == 0; }
   };
@@ -28,7 +30,11 @@ class EventTable {
     return (*cached_page_)[event % kPageSize];
   }
 
-  /// Returns the first event from `event` on that has had no attempt, and has no outcome.
+  /// Starts to load the rejected events of `progress` into the cache. Their state was last used one
+  /// selection time ago, and loading each on demand takes a tenth of the manager's time at 1 MHz.
+  void prefetch_events(const AttemptProgress& progress) const;
+
+  /// Returns the first event from `event` on that needs an attempt.
   EventNumber find_unassigned(EventNumber event);
 
   void erase_below(EventNumber event);

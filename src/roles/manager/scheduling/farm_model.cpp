@@ -6,21 +6,11 @@
 namespace talvik {
 namespace {
 
-// 99.9% of the selections end within this many standard deviations above the mean. Messages,
-// storage and the commit are allowed this multiple of their mean, and so is a block's budget.
-constexpr double kTailFactor = 3;
-// Of the latency limit. A selection that leaves no time still gets blocks.
-constexpr double kMinBudgetShare = 0.04;
 // A cost is accepted up to this share: periodic reports of the manager's core, and a delay of the
 // latency limit.
 constexpr double kNegligibleShare = 0.1;
-// A transfer justifies blocks of this multiple of its own size, or more if their time fits the
-// budget even when it grows in proportion.
-constexpr double kMaxExtrapolation = 3;
-// With fewer transfers, all of a filter's own may have met contention, so the farm's count.
-constexpr uint64_t kMinOwnTransfers = 3;
-// A larger block saves little, and a few long builds leave some of the farm's links idle.
-constexpr double kEfficientBlockSize = 128;
+// The builders of pools send no report at the end of a block, so their periodic ones may take more.
+constexpr double kPooledReportShare = 0.2;
 constexpr uint64_t kBlocksPerProbe = 128;
 // The farm starts with this many requests outstanding, and adds a block with each build.
 constexpr int64_t kInitialRequestCount = 8192;
@@ -29,14 +19,6 @@ constexpr int64_t kMinFarmBuildCount = 4;
 constexpr double kMinBuildQueueShare = 0.25;
 // A queue of reports also drops some. Four losses in a row delay one by this many round trips.
 constexpr double kRetransmissionFactor = 16;
-// Below this many requests a second in the whole farm, a fuller block saves nothing that is worth a
-// wait. The manager's part of a block counts as several requests.
-constexpr double kNegligibleRequestRate = 12'000;
-constexpr double kRequestsPerAssignment = 16;
-// The share of one core that the manager spends on the two messages of each block.
-constexpr double kBlockMessageLoad = 0.25;
-// A block that exceeds the slots costs much more latency, so the manager works harder first.
-constexpr double kMaxBlockMessageLoad = 0.7;
 constexpr Duration kMinReportInterval = 2ms;
 
 }  // namespace
@@ -61,13 +43,15 @@ void FarmModel::add_available_events(EventNumber available_below, Time now) {
                          1e3 * seconds);
 }
 
-void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
+void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const BuildCosts& costs,
                           std::optional<Duration> report_age, BuildWindow::Load unbuilt, Time now) {
   // While blocks still grow, further ones would only add requests.
   if (2 * event_count > latest_block_size_) ++build_count_;
   event_bytes_.add_sample(
       std::min<double>(static_cast<double>(times.byte_count) / event_count, kMaxPayloadSize));
   mean_costs_.add_build(times, to_seconds(times.transfer), event_count, now);
+  initial_costs_ = mean_costs_;
+  initial_costs_.reset_transfers();
   const double unqueued_seconds =
       times.has_transfer() ? add_transfer(times, event_count, costs, now) : 0;
   if (report_age) {
@@ -81,7 +65,7 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
 
 // Returns the time of the transfer without its queue.
 double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
-                               const CostModel& costs, Time now) {
+                               const BuildCosts& costs, Time now) {
   const double seconds = to_seconds(times.transfer);
   if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
   if (event_count == 1 || seconds < single_event_seconds_.get_value()) {
@@ -115,7 +99,7 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
 
 // A long selection keeps many filters warm, so as many builds need no cold filter.
 double FarmModel::get_queue_allowance() const {
-  return std::max(mean_costs_.get_selection_mean(), kMinBuildQueueShare * limit_seconds_);
+  return std::max(selection_costs_.get_mean(), kMinBuildQueueShare * limit_seconds_);
 }
 
 // A shorter delay is jitter, which fewer messages would not remove.
@@ -133,12 +117,6 @@ Duration FarmModel::get_report_delay() const {
       get_max_queue_time());
 }
 
-void FarmModel::add_selections(const SelectionTimes& times) {
-  mean_costs_.add_selections(times);
-  initial_costs_ = mean_costs_;
-  initial_costs_.reset_transfers();
-}
-
 void FarmModel::add_storage_time(Duration time, Time now) {
   storage_seconds_.add_sample(to_seconds(time));
   storage_queue_end_time_ =
@@ -151,6 +129,11 @@ Duration FarmModel::get_storage_time(Time now) const {
 
 double FarmModel::get_probe_queue() const {
   return std::ranges::min(probe_seconds_) - single_event_seconds_.get_value();
+}
+
+// The time that the requests of one block take, without their round trip.
+double FarmModel::get_request_seconds() const {
+  return std::max(farm_cost_.fixed_seconds - min_round_trip_seconds_.get_value(), 0.0);
 }
 
 double FarmModel::subtract_common_queue(const BuildTimes& times) const {
@@ -175,112 +158,31 @@ void FarmModel::add_round_trip(Duration time, Time now) {
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
 // Events that wait longer than the limit for the log gain nothing from early reports.
-void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count) {
+void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count,
+                                 bool is_pooling) {
   message_seconds_ = to_seconds(message_cost);
+  const double core_share = is_pooling ? kPooledReportShare : kNegligibleShare;
   const double seconds =
-      std::max({static_cast<double>(busy_filter_count) * message_seconds_ / kNegligibleShare,
+      std::max({static_cast<double>(busy_filter_count) * message_seconds_ / core_share,
                 round_trip_seconds_.get_value() - min_round_trip_seconds_.get_value(),
-                commit_seconds_.get_value() - limit_seconds_, to_seconds(get_report_delay())});
-  report_interval_ = std::max(from_seconds(std::min(seconds, limit_seconds_)), kMinReportInterval);
+                commit_seconds_.get_value() - limit_seconds_});
+  report_interval_ =
+      std::max({from_seconds(std::min(seconds, limit_seconds_)),
+                std::min(get_report_delay(), get_max_queue_time() / 2), kMinReportInterval});
 }
 
-double FarmModel::get_reserved_seconds() const {
-  return kTailFactor * overhead_seconds_.get_value();
-}
-
-Duration FarmModel::get_max_hold_time() const {
-  return from_seconds(
-      std::max(limit_seconds_ - get_reserved_seconds(), to_seconds(report_interval_)));
-}
-
-TransferCost FarmModel::get_transfer_cost(const CostModel& costs) const {
+TransferCost FarmModel::get_transfer_cost(const BuildCosts& costs) const {
   const TransferCost cost = costs.get_transfer_cost(single_event_seconds_.get_value());
   return costs.get_transfer_count() >= kMinOwnTransfers && cost.measured_bytes > 0 ? cost
                                                                                    : farm_cost_;
 }
 
-// Larger blocks shorten the queues of requests and of reports, so the time in those queues adds to
-// the budget.
-Duration FarmModel::get_block_budget(const CostModel& costs) const {
-  const double tail_seconds =
-      costs.get_selection_mean() + kTailFactor * costs.get_selection_deviation();
-  const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
-                               kTailFactor * single_event_seconds_.get_value();
-  // On a busy processor, the selection looks slower too, which alone would shrink the blocks. So
-  // any queue may take the slack beyond half of the limit. Only a standing one may take more.
-  const double spare_seconds = std::max(slack_seconds - limit_seconds_ / 2, 0.0);
-  const double seconds = slack_seconds / kTailFactor +
-                         std::min(kTailFactor * request_queue_seconds_.get_value(), spare_seconds);
-  const double standing_seconds = get_standing_queue(sustained_request_queue_seconds_) +
-                                  get_standing_queue(sustained_round_trip_seconds_);
-  return from_seconds(std::max(seconds, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor * standing_seconds);
-}
-
-Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
-  const double request_count = static_cast<double>(source_count) + kRequestsPerAssignment;
-  const double seconds = request_count / kNegligibleRequestRate;
-  // Bytes queue at a shared link in proportion to the block size, so their wait replaces this one.
-  return std::min(get_block_budget(costs) / 2,
-                  from_seconds(std::clamp(seconds - byte_queue_seconds_.get_value(),
-                                          seconds / kTailFactor, seconds)));
-}
-
-double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
-                                 double free_slot_count, uint64_t event_bytes) const {
-  const double event_load = 2 * event_rate_.get_value() * message_seconds_;
-  // Each block also costs every readout a request, however cheap the manager's messages are.
-  const double cheap_size =
-      std::max(event_load / kBlockMessageLoad, event_rate_.get_value() / kNegligibleRequestRate);
-  const double min_size =
-      std::max(std::min<double>(cheap_size, slot_count), event_load / kMaxBlockMessageLoad);
+// A queue for the processor or a readout is no reason for further builders, which would lengthen
+// it.
+double FarmModel::get_builder_seconds(const BuildCosts& costs, uint64_t byte_count) const {
   const TransferCost cost = get_transfer_cost(costs);
-  if (cost.measured_bytes == 0) return std::max(min_size, 2.0);
-  const auto bytes = static_cast<double>(std::max<uint64_t>(event_bytes, 1));
-  const double transfer_seconds = std::max(cost.byte_seconds * bytes, 1e-12);
-  const double slot_seconds = costs.get_selection_mean() / slot_count;
-  // The largest block of which `start_count` events start at once, and the others one by one after
-  // `delay`.
-  const auto fit_block = [&](double start_count, double delay) {
-    const double wait_budget = std::max(to_seconds(budget) - delay, 0.0);
-    const double slack_seconds = wait_budget - (start_count - 1) * transfer_seconds;
-    return start_count + std::max(slack_seconds, 0.0) / (transfer_seconds + slot_seconds);
-  };
-  // Free slots are never fewer than half, because a block that is too large for them makes the
-  // next filter wait longer for its own, and so frees more. An event beyond all slots waits for
-  // the fastest of its own block.
-  const double deviation = costs.get_selection_deviation();
-  // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
-  const double transfer_budget =
-      std::min(to_seconds(budget), std::clamp(kEfficientBlockSize * transfer_seconds,
-                                              limit_seconds_ / kTailFactor, limit_seconds_));
-  const double size = std::min(
-      {1 + transfer_budget / transfer_seconds,
-       std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),
-       fit_block(std::max({free_slot_count, slot_count / 2.0, 1.0}), deviation / slot_count),
-       fit_block(slot_count,
-                 std::max(costs.get_selection_mean() - deviation - slot_seconds, 0.0))});
-  return std::max(size, min_size);
-}
-
-// The largest block that the measured transfers justify. A filter may be much slower than the
-// farm's fastest, so it starts with what other filters' first transfers would move within the
-// limit.
-double FarmModel::get_proven_size(const CostModel& costs, double transfer_budget,
-                                  uint32_t slot_count, double event_bytes) const {
-  const TransferCost cost = get_transfer_cost(costs);
-  const double size =
-      std::max(cost.scale_bytes(transfer_budget),
-               kMaxExtrapolation * std::max(cost.measured_bytes, farm_cost_.measured_bytes)) /
-      event_bytes;
-  if (costs.get_transfer_count() >= kMinOwnTransfers) return size;
-  const TransferCost own_cost = costs.get_transfer_cost(single_event_seconds_.get_value());
-  const double own_bytes = std::min(
-      std::max(kMaxExtrapolation * own_cost.measured_bytes, own_cost.scale_bytes(transfer_budget)),
-      own_cost.scale_bytes(kCreditMargin * limit_seconds_));
-  return std::min(size,
-                  std::max({limit_seconds_ / std::max(first_event_seconds_.get_value(), 1e-12),
-                            static_cast<double>(slot_count), own_bytes / event_bytes}));
+  if (cost.measured_bytes == 0) return costs.get_transfer_seconds();
+  return cost.get_seconds(static_cast<double>(byte_count));
 }
 
 // The first probes may meet cold caches and connections, so they come more often.
@@ -288,15 +190,19 @@ bool FarmModel::take_probe() {
   return std::has_single_bit(++block_count_) || block_count_ % kBlocksPerProbe == 0;
 }
 
-double FarmModel::get_slot_credits(const CostModel& costs, uint32_t slot_count) const {
+bool FarmModel::has_slot_credit(const BlockTarget& target) const {
+  // The members of a pool share one credit, or only the slowest would have any. Passing a block on
+  // takes about as long as its build.
+  const Duration build_time =
+      target.filter_count > 1 ? 2 * get_build_time() : target.build.get_build_time();
   // A build that outlasted an outage says little about the next one.
-  const double refill_seconds = std::min(to_seconds(costs.get_build_time()), limit_seconds_) +
+  const double refill_seconds = std::min(to_seconds(build_time), limit_seconds_) +
                                 round_trip_seconds_.get_value() + to_seconds(kMinReportInterval);
-  return slot_count * (1 + (kCreditMargin * refill_seconds + to_seconds(report_interval_)) /
-                               costs.get_selection_mean());
+  return static_cast<double>(-target.free_slot_count) * target.selection.get_mean() <
+         target.slot_count * (kCreditMargin * refill_seconds + to_seconds(report_interval_));
 }
 
-bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const {
+bool FarmModel::fills_link(const BuildCosts& costs, int64_t unbuilt_bytes) const {
   const TransferCost cost = get_transfer_cost(costs);
   // A block also holds its credit while it repairs losses. Each takes a round trip for the timeout,
   // the probe and the repetition.

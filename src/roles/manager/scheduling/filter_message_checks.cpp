@@ -13,6 +13,18 @@ bool has_valid_version(const ReportedConditions& conditions) {
   return is_valid_conditions_version(conditions.version);
 }
 
+bool is_valid_progress(const AttemptProgress& progress) {
+  const auto is_in_block = [&](uint32_t index) { return index < progress.events.count; };
+  const BuildTimes build = progress.build.value_or(BuildTimes{});
+  return progress.events.is_valid() && std::ranges::all_of(progress.storing_indices, is_in_block) &&
+         std::ranges::all_of(progress.rejected, is_in_block, &RejectedEvent::index) &&
+         std::ranges::all_of(progress.rejected, is_path_list, &RejectedEvent::fired_paths) &&
+         (progress.owners.empty() || progress.owners.size() == progress.rejected.size()) &&
+         progress.conditions.size() <= progress.rejected.size() &&
+         std::ranges::all_of(progress.conditions, has_valid_version) &&
+         std::min(build.total, build.transfer) >= 0ns;
+}
+
 }  // namespace
 
 bool is_well_formed(const HeldBlock& block) {
@@ -22,29 +34,22 @@ bool is_well_formed(const HeldBlock& block) {
 }
 
 bool is_well_formed(const ProgressReport& report) {
-  const auto is_in_block = [&](uint32_t index) { return index < report.events.count; };
-  const BuildTimes build = report.build.value_or(BuildTimes{});
-  return report.events.is_valid() && std::ranges::all_of(report.storing_indices, is_in_block) &&
-         std::ranges::all_of(report.rejected, is_in_block, &RejectedEvent::index) &&
-         std::ranges::all_of(report.rejected, is_path_list, &RejectedEvent::fired_paths) &&
-         report.conditions.size() <= report.rejected.size() &&
-         std::ranges::all_of(report.conditions, has_valid_version) &&
-         std::isfinite(report.times.capped_sum + report.times.capped_square_sum) &&
-         std::min(build.total, build.transfer) >= 0ns;
+  return std::ranges::all_of(report.attempts, is_valid_progress) &&
+         (!report.times ||
+          std::isfinite(report.times->capped_sum + report.times->capped_square_sum));
 }
 
 bool is_well_formed(const OutcomeReport& report, uint16_t source_count) {
   const BlockOutcome& outcome = report.outcome;
-  const auto has_fired = [&](const KeptEvent& event) {
-    return std::ranges::includes(report.fired_paths[event.index], event.get_paths());
+  const auto has_fired = [](const PathList& fired_paths, const KeptEvent& event) {
+    return is_path_list(fired_paths) && std::ranges::includes(fired_paths, event.get_paths());
   };
   return EventRange{outcome.first_event, outcome.event_count}.is_valid() &&
-         outcome.kept.size() == outcome.event_count && is_well_formed(outcome, source_count) &&
-         report.fired_paths.size() == outcome.event_count &&
-         std::ranges::all_of(report.fired_paths, is_path_list) &&
-         report.conditions.size() <= outcome.event_count &&
-         std::ranges::all_of(report.conditions, has_valid_version) &&
-         std::ranges::all_of(outcome.kept, has_fired);
+         is_well_formed(outcome, source_count) &&
+         (!has_several_parts(outcome) || is_well_formed(KeptEvents{outcome})) &&
+         std::ranges::equal(report.fired_paths, outcome.kept, has_fired) &&
+         report.conditions.size() <= outcome.kept.size() &&
+         std::ranges::all_of(report.conditions, has_valid_version);
 }
 
 }  // namespace talvik

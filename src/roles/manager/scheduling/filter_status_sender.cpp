@@ -7,6 +7,8 @@ constexpr Duration kStatusPeriod = 1s;
 constexpr int kMaxBurstCount = 64;
 // Filters use the released events only to discard their reports, so they need few of the gaps.
 constexpr size_t kMaxReleaseGaps = 16;
+// A failover loses the wins that are not sent yet. They share the packet of an assignment.
+constexpr Duration kMinWinInterval = 20ms;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ void FilterStatusSender::update_filter(uint16_t filter, Time now) {
   if (filter >= is_outdated_.size()) return;
   if (is_outdated_[filter] || now >= send_times_[filter] + kStatusPeriod / 2)
     send_status(filter, now);
+  wins_.send_wins(filter, now, kMinWinInterval);
 }
 
 Time FilterStatusSender::send_due_statuses(Time now) {
@@ -34,11 +37,12 @@ Time FilterStatusSender::send_due_statuses(Time now) {
     if (now >= send_times_[filter] + kStatusPeriod * 3 / 4) send_status(filter, now);
   }
 
-  change_send_time_ = std::max(change_send_time_, now - kMaxBurstCount * kFilterStatusSpacing);
+  const Duration spacing = get_filter_status_spacing(is_outdated_.size());
+  change_send_time_ = std::max(change_send_time_, now - kMaxBurstCount * spacing);
   for (; has_outdated_filters(); change_cursor_ = (change_cursor_ + 1) % count) {
     if (!is_outdated_[change_cursor_]) continue;
-    if (change_send_time_ >= now) return now + kFilterStatusSpacing;
-    change_send_time_ += kFilterStatusSpacing;
+    if (change_send_time_ >= now) return now + spacing;
+    change_send_time_ += spacing;
     send_status(change_cursor_, now);
   }
   return kNever;
@@ -48,6 +52,7 @@ void FilterStatusSender::send_status(uint16_t filter, Time now) {
   outdated_count_ -= is_outdated_[filter] ? 1 : 0;
   is_outdated_[filter] = false;
   send_times_[filter] = now;
+  wins_.send_wins(filter, now);
   status_.send_time = now.time_since_epoch();
   transport_.send({Role::kFilter, filter}, status_);
 }

@@ -1,18 +1,23 @@
 #pragma once
 
+#include "roles/manager/scheduling/win_notifier.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
 
-/// The least mean time between two statuses that tell filters of a change.
-inline constexpr Duration kFilterStatusSpacing = 100us;
+/// The least mean time between two statuses that tell filters of a change. All have it within
+/// 150 ms, which bounds the duration of a failover.
+inline Duration get_filter_status_spacing(size_t filter_count) {
+  return Duration(150ms) / std::max<int64_t>(static_cast<int64_t>(filter_count), 1500);
+}
 
 /// Sends the manager's status to the filters: to each once a second, and after a change to all of
 /// them at a limited rate. A burst to a whole farm, with the answers, would delay the manager's
 /// writes to the outcome log beyond `manager.failover_timeout`.
 class FilterStatusSender {
  public:
-  explicit FilterStatusSender(Transport& transport) : transport_(transport) {}
+  FilterStatusSender(Transport& transport, WinNotifier& wins)
+      : transport_(transport), wins_(wins) {}
 
   /// Replaces the status. `has_changed` means that filters depend on the difference; it must be
   /// true in the first call. `filter_count` must not decrease.
@@ -30,6 +35,7 @@ class FilterStatusSender {
   void send_status(uint16_t filter, Time now);
 
   Transport& transport_;
+  WinNotifier& wins_;
   ManagerStatus status_;
   std::vector<bool> is_outdated_;  // By filter.
   std::vector<Time> send_times_;

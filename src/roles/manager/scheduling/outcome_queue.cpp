@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/radix_sort.h"
+
 namespace talvik {
 namespace {
 
@@ -15,8 +17,9 @@ bool can_merge_ranges(const RejectedRange& first, const RejectedRange& second) {
 
 }  // namespace
 
-void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEvent& event,
-                                uint16_t filter, uint16_t assignment_count, Time now) {
+void OutcomeQueue::add_rejected(const ProgressReport& report, const AttemptProgress& progress,
+                                const RejectedEvent& event, uint16_t filter,
+                                uint16_t assignment_count, Time now) {
   auto group = std::ranges::find_if(rejected_, [&](const RejectedGroup& candidate) {
     return candidate.trigger_incarnation == report.trigger_incarnation &&
            candidate.masked_sources == report.masked_sources &&
@@ -26,16 +29,20 @@ void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEven
     group = rejected_.insert(group, {report.trigger_incarnation, report.masked_sources,
                                      report.menu_id, report.exempt_sources});
   }
-  const EventNumber number = report.events.first + event.index;
-  std::deque<Rejected>& outcomes = group->outcomes;
-  const RejectedRange range{{number, number}, filter, assignment_count};
-  if (outcomes.empty() || event.index == 0 || !can_merge_ranges(outcomes.back().range, range)) {
-    outcomes.push_back({range, 0, now, event.index == 0});
+  std::vector<Rejected>& arrivals = group->arrivals;
+  const EventNumber number = progress.events.first + event.index;
+  if (arrivals.empty() || event.index == 0 || arrivals.back().event_count == UINT16_MAX ||
+      !can_merge_ranges(arrivals.back().get_range(),
+                        {{number, number}, filter, assignment_count})) {
+    arrivals.emplace_back() = {number, 0, now, filter, assignment_count, 0, event.index == 0};
   }
-  ++outcomes.back().range.events.end;
-  outcomes.back().payload_bytes += event.payload_bytes;
-  if (!event.fired_paths.empty())
-    outcomes.back().fired_paths.emplace_back(number, event.fired_paths);
+  ++arrivals.back().event_count;
+  arrivals.back().payload_bytes += event.payload_bytes;
+  events_.get_event(number).selection_time = event.selection_time;
+  if (!event.fired_paths.empty()) group->details[number].fired_paths = event.fired_paths;
+  const auto late = std::ranges::find(progress.late_verdicts, event.index, &LateVerdict::index);
+  if (late != progress.late_verdicts.end())
+    group->details[number].times = {late->attempt, late->slot, 0, now};
 }
 
 void OutcomeQueue::clear() {
@@ -64,7 +71,7 @@ size_t OutcomeQueue::get_max_rejected_bytes() const {
   if (stored_.empty()) return max_bytes;
   size_t rejected_bytes = 0;
   for (const RejectedGroup& group : rejected_) {
-    rejected_bytes += group.outcomes.size() * kMaxPackedRangeBytes;
+    rejected_bytes += (group.arrivals.size() + group.outcomes.size()) * kMaxPackedRangeBytes;
   }
   const size_t stored_bytes =
       stored_.size() * estimate_encoded_size(stored_.front().report.outcome);
@@ -79,62 +86,104 @@ bool OutcomeQueue::has_room(size_t max_bytes) const {
 
 void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
                                     EventNumber durable_end, size_t max_bytes) {
-  const auto get_first_event = [](const Rejected& outcome) { return outcome.range.events.first; };
-  const auto unsorted = group.outcomes.begin() + group.sorted_count;
-  std::ranges::sort(unsorted, group.outcomes.end(), {}, get_first_event);
-  std::ranges::inplace_merge(group.outcomes, unsorted, {}, get_first_event);
+  sort_by_integer_key(group.arrivals, [](const Rejected& outcome) { return outcome.first_event; });
+  const auto first_arrival =
+      group.outcomes.insert(group.outcomes.end(), group.arrivals.begin(), group.arrivals.end());
+  std::ranges::inplace_merge(group.outcomes, first_arrival, {}, &Rejected::first_event);
+  group.arrivals.clear();
   RejectedEvents record{.run = ledger_.run};
   std::ranges::set_difference(group.masked_sources, group.exempt_sources,
                               std::back_inserter(record.masked_sources));
   std::vector<RejectedRange> ranges;
+  ranges.reserve(std::min(group.outcomes.size(), max_bytes / kMaxPackedRangeBytes + 1));
+  EventNumber current_end = 0;  // The next outcomes below it are known to be current.
   auto outcome = group.outcomes.begin();
   for (; outcome != group.outcomes.end() && has_room(max_bytes); ++outcome) {
-    const EventInterval events = outcome->range.events;
-    if (!is_current(events, group.trigger_incarnation, group.masked_sources, group.menu_id)) {
-      refused_events_.push_back(events);
-      continue;
+    const RejectedRange range = outcome->get_range();
+    const EventInterval events = range.events;
+    if (events.end > current_end) {
+      if (!is_current(events, group.trigger_incarnation, group.masked_sources, group.menu_id)) {
+        refused_events_.push_back(events);
+        group.details.erase(group.details.begin(), group.details.lower_bound(events.end));
+        continue;
+      }
+      current_end =
+          std::min(ledger_.find_mask_boundary(events.first), menus_.find_boundary(events.first));
     }
     if (events.end > durable_end) break;
     // Verdicts arrive out of order, so the longer they wait, the fewer ranges they need.
-    if (!ranges.empty() && !outcome->starts_block &&
-        can_merge_ranges(ranges.back(), outcome->range)) {
+    if (!ranges.empty() && !outcome->starts_block && can_merge_ranges(ranges.back(), range)) {
       ranges.back().events.end = events.end;
     } else {
-      ranges.push_back(outcome->range);
+      ranges.push_back(range);
     }
     record.payload_bytes += outcome->payload_bytes;
     collected_bytes_ += kMaxPackedRangeBytes;
-    for (const auto& [event, paths] : outcome->fired_paths) menus_.count_paths(event, paths, {});
-    menus_.count_unknown_types(events);
-    count_collected(events, outcome->report_time);
+    count_rejected(group, *outcome);
   }
   group.outcomes.erase(group.outcomes.begin(), outcome);
-  group.sorted_count = std::ssize(group.outcomes);
   if (ranges.empty()) return;
   record.pack_ranges(ranges);
   records.emplace_back(std::move(record));
 }
 
+// `outcome` is the first one of `group` that has been neither counted nor refused.
+void OutcomeQueue::count_rejected(RejectedGroup& group, const Rejected& outcome) {
+  const EventInterval events = outcome.get_range().events;
+  for (EventNumber event = events.first; event < events.end; ++event) {
+    if (const auto first = group.details.begin();
+        first != group.details.end() && first->first == event) {
+      const RejectionDetails details = std::move(group.details.extract(first).mapped());
+      menus_.count_paths(event, details.fired_paths, {});
+      if (details.times) {
+        timer_.add_event(event, *details.times);
+        continue;
+      }
+    }
+    timer_.add_event(event, events_.get_event(event).selection_time.get_microseconds());
+  }
+  menus_.count_unknown_types(events);
+  count_collected(events, outcome.report_time);
+}
+
+void OutcomeQueue::count_stored(const Stored& stored) {
+  const auto& [report, report_time] = stored;
+  for (size_t index = 0; index < report.outcome.kept.size(); ++index) {
+    const KeptEvent& kept = report.outcome.kept[index];
+    const EventNumber event = report.outcome.first_event + kept.index;
+    const PathList& fired_paths = report.fired_paths.at(index);
+    menus_.count_paths(event, fired_paths, kept.get_paths());
+    if (!fired_paths.empty()) menus_.count_unknown_types({event, event + 1});
+    const SlotTimes slot =
+        index < report.slot_times.size() ? report.slot_times[index] : SlotTimes{};
+    timer_.add_event(
+        event, {report.attempt_times, slot, to_microseconds(report.storage_time), report_time});
+    count_collected({event, event + 1}, report_time);
+  }
+}
+
 void OutcomeQueue::collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end) {
   std::vector<Stored> deferred;
   for (; !stored_.empty() && has_room(size_limit_.get_max_bytes()); stored_.pop_front()) {
-    auto& [report, report_time] = stored_.front();
+    OutcomeReport& report = stored_.front().report;
     if (collect_gaps(report, records)) break;  // The outcome follows in the next entry.
     const EventInterval events = report.outcome.get_events();
-    if (!is_committable(report)) {
-      refused_events_.push_back(events);
-    } else if (events.end > durable_end) {
+    const bool is_refused = !is_committable(report);
+    if (!is_refused && events.end > durable_end) {
       deferred.push_back(std::move(stored_.front()));
+      continue;
+    }
+    BlockOutcome& batch = report.outcome;
+    if (!is_refused) count_stored(stored_.front());
+    const size_t size = estimate_encoded_size(batch);
+    LedgerRecord record = has_several_parts(batch) ? LedgerRecord(KeptEvents{std::move(batch)})
+                                                   : LedgerRecord(std::move(batch));
+    if (is_refused) {
+      for_each_outcome(record,
+                       [&](const auto& part) { refused_events_.push_back(part.get_events()); });
     } else {
-      collected_bytes_ += estimate_encoded_size(report.outcome);
-      count_collected(events, report_time);
-      for (const KeptEvent& kept : report.outcome.kept) {
-        const EventNumber event = events.first + kept.index;
-        const PathList& fired_paths = report.fired_paths.at(kept.index);
-        menus_.count_paths(event, fired_paths, kept.get_paths());
-        if (!fired_paths.empty()) menus_.count_unknown_types({event, event + 1});
-      }
-      records.emplace_back(std::move(report.outcome));
+      collected_bytes_ += size;
+      records.push_back(std::move(record));
     }
   }
   std::ranges::move(deferred, std::back_inserter(stored_));

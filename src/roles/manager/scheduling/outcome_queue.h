@@ -5,6 +5,8 @@
 #include "ledger/ledger_state.h"
 #include "roles/manager/leadership/entry_size_limit.h"
 #include "roles/manager/menus/menu_schedule.h"
+#include "roles/manager/scheduling/event_table.h"
+#include "roles/manager/scheduling/event_timer.h"
 #include "wire/farm_statistics.h"
 #include "wire/filter_messages.h"
 
@@ -14,12 +16,19 @@ namespace talvik {
 /// state at that moment.
 class OutcomeQueue {
  public:
-  OutcomeQueue(const LedgerState& ledger, MenuSchedule& menus, Duration failover_timeout)
-      : ledger_(ledger), menus_(menus), size_limit_(failover_timeout) {}
+  /// The references must outlive the queue. `timer` gets each event that an entry takes.
+  OutcomeQueue(const LedgerState& ledger, EventTable& events, MenuSchedule& menus,
+               EventTimer& timer, Duration failover_timeout)
+      : ledger_(ledger),
+        events_(events),
+        menus_(menus),
+        timer_(timer),
+        size_limit_(failover_timeout) {}
 
-  /// Adds `event` of `report`. No other outcome of it may be queued or committed.
-  void add_rejected(const ProgressReport& report, const RejectedEvent& event, uint16_t filter,
-                    uint16_t assignment_count, Time now);
+  /// Adds `event` of `progress` in `report`. No other outcome of it may be queued or committed.
+  void add_rejected(const ProgressReport& report, const AttemptProgress& progress,
+                    const RejectedEvent& event, uint16_t filter, uint16_t assignment_count,
+                    Time now);
   /// Likewise for every event of `report`.
   void add_stored(OutcomeReport report, Time now) { stored_.push_back({std::move(report), now}); }
   void clear();
@@ -33,11 +42,22 @@ class OutcomeQueue {
 
  private:
   struct Rejected {
-    RejectedRange range;
+    EventNumber first_event = 0;
     uint64_t payload_bytes = 0;
     Time report_time;
+    uint16_t filter = 0;
+    uint16_t assignment_count = 0;
+    uint16_t event_count = 0;
     bool starts_block = false;
-    std::vector<std::pair<EventNumber, PathList>> fired_paths;  // Of the events that have any.
+
+    RejectedRange get_range() const {
+      return {{first_event, first_event + event_count}, filter, assignment_count};
+    }
+  };
+  // What the reports of only some rejected events have.
+  struct RejectionDetails {
+    PathList fired_paths;
+    std::optional<ReportedTimes> times;
   };
   // The outcomes that can share a record.
   struct RejectedGroup {
@@ -45,8 +65,9 @@ class OutcomeQueue {
     std::vector<SourceId> masked_sources;
     uint64_t menu_id = 0;
     std::vector<SourceId> exempt_sources;
-    std::deque<Rejected> outcomes;
-    ptrdiff_t sorted_count = 0;  // The first outcomes, which earlier entries had no room for.
+    std::vector<Rejected> arrivals;  // Since the last entry.
+    std::deque<Rejected> outcomes;   // The earlier ones, sorted.
+    std::map<EventNumber, RejectionDetails> details;
   };
   struct Stored {
     OutcomeReport report;
@@ -57,6 +78,8 @@ class OutcomeQueue {
   bool has_room(size_t max_bytes) const;
   void collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
                         EventNumber durable_end, size_t max_bytes);
+  void count_rejected(RejectedGroup& group, const Rejected& outcome);
+  void count_stored(const Stored& stored);
   void collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end);
   bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
   bool is_current(EventInterval events, uint64_t trigger_incarnation,
@@ -65,7 +88,9 @@ class OutcomeQueue {
   void count_collected(EventInterval events, Time report_time);
 
   const LedgerState& ledger_;
+  EventTable& events_;
   MenuSchedule& menus_;
+  EventTimer& timer_;
   EntrySizeLimit size_limit_;
   std::vector<RejectedGroup> rejected_;
   std::deque<Stored> stored_;

@@ -12,6 +12,10 @@ constexpr int kAttemptCounterBits = 44;
 // At a tenth of a low `storage.max_write_rate`, batches of incomplete events are seconds apart.
 constexpr Duration kDrainTimeout = 5s;
 
+uint16_t count_assignments(uint16_t attempt_count, SlotOwner owner) {
+  return std::min(std::max<int>(attempt_count, 1) + (owner.is_repeated ? 1 : 0), UINT16_MAX);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport& transport,
@@ -26,7 +30,7 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
       attempts_(events_, filters_),
       menus_(ledger, clock, transport, epoch),
       conditions_(ledger),
-      outcomes_(ledger, menus_, config.failover_timeout),
+      outcomes_(ledger, events_, menus_, timer_, config.failover_timeout),
       next_event_(ledger.decided_below),
       last_attempt_(epoch << kAttemptCounterBits) {
   for (const uint16_t filter : ledger.draining_filters) {
@@ -41,12 +45,15 @@ void Scheduler::handle_status(uint16_t filter, FilterStatus status, Time now) {
 
 void Scheduler::handle_message(uint16_t filter, HeldBlock block, Time now) {
   if (attempts_.find_attempt(filter, block.attempt) != nullptr) return;
-  const Duration report_interval = std::clamp(block.report_interval, 0ns, config_.latency_limit);
+  const Duration report_interval =
+      std::clamp(block.report_interval, 0ns, filters_.get_model().get_max_queue_time());
   add_attempt(filter, {std::move(block), now}, report_interval);
+  defer_kept_events(filter, attempts_.get_attempts(filter).back());
+  attempts_.erase_ended_attempts(filter);
 }
 
 void Scheduler::add_attempt(uint16_t filter, Attempt attempt, Duration report_interval) {
-  filters_.handle_assignment(filter, report_interval, attempt.start_time);
+  filters_.handle_assignment(filter, attempt, report_interval, attempt.start_time);
   schedule_check(filter, attempt.start_time + (attempt.is_hedge ? 0ns : config_.hedge_timeout));
   attempts_.add_attempt(filter, std::move(attempt));
 }
@@ -64,28 +71,40 @@ bool Scheduler::is_early(AttemptId attempt, EventNumber end_event) const {
 
 void Scheduler::add_early_outcomes(Time now) {
   has_begun_assigning_ = true;
-  for (auto& early : std::exchange(early_reports_, {})) {
-    std::visit([&](auto& report) { add_outcomes(early.first, std::move(report), false, now); },
-               early.second);
+  for (auto& [filter, early] : std::exchange(early_reports_, {})) {
+    if (const auto* report = std::get_if<ProgressReport>(&early)) {
+      add_outcomes(filter, *report, report->attempts.front(), false, now);
+    } else {
+      add_outcomes(filter, std::get<OutcomeReport>(std::move(early)), false, now);
+    }
   }
 }
 
-void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report, bool is_hedge,
-                             Time now) {
-  if (!report.rejected.empty() && is_early(report.attempt, report.events.get_end())) {
-    early_reports_.emplace_back(filter, report);
+void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report,
+                             const AttemptProgress& progress, bool is_hedge, Time now) {
+  if (!progress.rejected.empty() && is_early(progress.attempt, progress.events.get_end())) {
+    early_reports_.emplace_back(filter, ProgressReport{report.run,
+                                                       report.trigger_incarnation,
+                                                       report.masked_sources,
+                                                       report.menu_id,
+                                                       report.exempt_sources,
+                                                       std::nullopt,
+                                                       {progress}});
     return;
   }
-  std::span conditions(report.conditions);
-  for (const RejectedEvent& rejected : report.rejected) {
-    const EventNumber number = report.events.first + rejected.index;
-    if (!is_assigned(report.attempt, number)) continue;
+  std::span conditions(progress.conditions);
+  for (size_t position = 0; position < progress.rejected.size(); ++position) {
+    const RejectedEvent& rejected = progress.rejected[position];
+    const SlotOwner owner = progress.owners.empty() ? SlotOwner{filter} : progress.owners[position];
+    const EventNumber number = progress.events.first + rejected.index;
+    if (!is_assigned(progress.attempt, number)) continue;
     EventTable::Event& event = events_.get_event(number);
     if (std::exchange(event.has_outcome, true)) continue;
-    outcomes_.add_rejected(report, rejected, filter, std::max<uint16_t>(event.assignment_count, 1),
-                           now);
+    wins_.add_candidate(filter, progress.attempt, number);
+    outcomes_.add_rejected(report, progress, rejected, owner.filter,
+                           count_assignments(event.assignment_count, owner), now);
     hedge_budget_.add_outcomes(1, is_hedge);
-    conditions_.add_conditions(std::exchange(conditions, {}), filter);
+    conditions_.add_conditions(std::exchange(conditions, {}), owner.filter);
   }
 }
 
@@ -97,62 +116,97 @@ void Scheduler::add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedg
     early_reports_.emplace_back(filter, std::move(report));
     return;
   }
-  outcome.filter = filter;
+  const SlotOwner owner = report.owner.value_or(SlotOwner{filter});
+  outcome.filter = owner.filter;
   outcome.assignment_count = 1;
   bool is_first = true;
-  for (EventNumber number = events.first; number < events.end; ++number) {
+  for (const KeptEvent& kept : outcome.kept) {
+    const EventNumber number = events.first + kept.index;
     if (!is_assigned(report.attempt, number)) return;
     const EventTable::Event& event = events_.get_event(number);
     is_first &= !event.has_outcome;
-    outcome.assignment_count = std::max(outcome.assignment_count, event.assignment_count);
+    outcome.assignment_count =
+        std::max(outcome.assignment_count, count_assignments(event.assignment_count, owner));
   }
   if (!is_first) return;
-  for (EventNumber number = events.first; number < events.end; ++number) {
-    events_.get_event(number).has_outcome = true;
+  for (const KeptEvent& kept : outcome.kept) {
+    events_.get_event(events.first + kept.index).has_outcome = true;
+    wins_.add_candidate(filter, report.attempt, events.first + kept.index);
   }
-  hedge_budget_.add_outcomes(outcome.event_count, is_hedge);
-  conditions_.add_conditions(report.conditions, filter);
+  hedge_budget_.add_outcomes(outcome.kept.size(), is_hedge);
+  conditions_.add_conditions(report.conditions, owner.filter);
   outcomes_.add_stored(std::move(report), now);
 }
 
 void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Time now) {
-  Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
-  if (attempt != nullptr && attempt->events != report.events) return;
-  add_outcomes(filter, report, attempt != nullptr && attempt->is_hedge, now);
-  if (report.build) {
-    statistics_.add_events(FarmStatistics::kBuild, report.events.count,
-                           report.build->total * static_cast<double>(report.events.count));
+  for (const AttemptProgress& progress : report.attempts) events_.prefetch_events(progress);
+  if (const std::optional<SelectionTimes>& times = report.times) {
+    statistics_.add_events(FarmStatistics::kSlotWait, times->event_count, times->slot_wait);
+    statistics_.add_events(FarmStatistics::kSelection, times->event_count, times->selection);
+    filters_.handle_selections(filter, *times);
   }
-  const SelectionTimes& times = report.times;
-  statistics_.add_events(FarmStatistics::kSlotWait, times.event_count, times.slot_wait);
-  statistics_.add_events(FarmStatistics::kSelection, times.event_count, times.selection);
-
-  if (attempt == nullptr) return filters_.handle_progress(filter, report, std::nullopt, now);
-  if (report.build && attempt->start_time < source_outage_time_) {
-    filters_.handle_progress(filter, {.events = report.events, .times = report.times}, std::nullopt,
-                             now);
-  } else {
-    filters_.handle_progress(filter, report, now - attempt->start_time, now);
-  }
-  if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
-  if (report.build && attempts_.is_backlog(*attempt))
-    backlog_.handle_backlog_build(report.incomplete_count > report.events.count / 2);
-  add_latency(*attempt, report.rejected.size(), now);
-  attempts_.mark_built(filter, *attempt);
-  for (const uint32_t index : report.storing_indices) {
-    attempts_.advance_event(filter, *attempt, index, EventStage::kStoring);
-  }
-  for (const RejectedEvent& rejected : report.rejected) {
-    attempts_.advance_event(filter, *attempt, rejected.index, EventStage::kEnded);
+  for (const AttemptProgress& progress : report.attempts) {
+    Attempt* attempt = attempts_.find_attempt(filter, progress.attempt);
+    if (attempt != nullptr && attempt->events != progress.events) continue;
+    add_outcomes(filter, report, progress, attempt != nullptr && attempt->is_hedge, now);
+    if (progress.build) add_build(filter, attempt, *progress.build, progress.events.count, now);
+    if (attempt != nullptr) advance_attempt(filter, *attempt, progress, now);
   }
   attempts_.erase_ended_attempts(filter);
 }
 
+// `attempt` is null if the manager does not know it.
+void Scheduler::add_build(uint16_t filter, const Attempt* attempt, const BuildTimes& times,
+                          uint32_t event_count, Time now) {
+  statistics_.add_events(FarmStatistics::kBuild, event_count,
+                         times.total * static_cast<double>(event_count));
+  if (attempt == nullptr)
+    return filters_.handle_build(filter, times, event_count, std::nullopt, now);
+  if (attempt->start_time >= source_outage_time_)
+    filters_.handle_build(filter, times, event_count, now - attempt->start_time, now);
+  if (attempts_.is_backlog(*attempt))
+    backlog_.handle_backlog_build(times.incomplete_count > event_count / 2);
+}
+
+void Scheduler::advance_attempt(uint16_t filter, Attempt& attempt, const AttemptProgress& progress,
+                                Time now) {
+  if (!attempt.is_built) built_start_time_ = std::max(built_start_time_, attempt.start_time);
+  add_latency(attempt, progress.rejected.size(), now);
+  attempts_.mark_built(filter, attempt);
+  attempts_.advance_events(filter, attempt, progress);
+  defer_kept_events(filter, attempt);
+}
+
+// Frees the filter's memory of a block that only waits for absent storage.
+void Scheduler::defer_kept_events(uint16_t filter, Attempt& attempt) {
+  if (!is_storage_absent_ || attempt.held_count == 0 ||
+      std::ranges::count(attempt.stages, EventStage::kUnselected) > 0) {
+    return;
+  }
+  attempts_.drop_events(filter, attempt);
+  cancel_attempt(filter, attempt);
+}
+
+void Scheduler::set_storage_absent(bool is_absent) {
+  if (std::exchange(is_storage_absent_, is_absent) == is_absent) return;
+  if (!is_absent) {
+    next_event_ = ledger_.decided_below;
+    attempts_.set_backlog_end(fresh_event_);
+    return;
+  }
+  for (size_t filter = 0; filter < filters_.get_size(); ++filter) {
+    for (Attempt& attempt : attempts_.get_attempts(filter)) defer_kept_events(filter, attempt);
+    attempts_.erase_ended_attempts(filter);
+  }
+}
+
 void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) {
-  const EventRange events{report.outcome.first_event, report.outcome.event_count};
+  std::vector<EventNumber> events;
+  for (const KeptEvent& kept : report.outcome.kept)
+    events.push_back(report.outcome.first_event + kept.index);
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
-  statistics_.add_events(FarmStatistics::kStorage, events.count,
-                         report.storage_time * static_cast<double>(events.count));
+  statistics_.add_events(FarmStatistics::kStorage, events.size(),
+                         report.storage_time * static_cast<double>(events.size()));
   if (get_batch_kind(report.outcome) == WriteCreditRequest::kAccepted) {
     filters_.get_model().add_storage_time(std::max(report.storage_time, 0ns), now);
   } else if (report.storage_time > config_.latency_limit) {
@@ -161,8 +215,8 @@ void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) 
   add_outcomes(filter, std::move(report), attempt != nullptr && attempt->is_hedge, now);
   if (attempt == nullptr) return;
   stored_start_time_ = std::max(stored_start_time_, attempt->start_time);
-  add_latency(*attempt, events.count, now);
-  attempts_.end_events(filter, *attempt, events);
+  add_latency(*attempt, events.size(), now);
+  for (const EventNumber event : events) attempts_.end_events(filter, *attempt, {event, 1});
   attempts_.erase_ended_attempts(filter);
 }
 
@@ -198,16 +252,9 @@ void Scheduler::update_pressure(bool is_busy, bool is_nearly_full, EventNumber s
                                 Time now) {
   const EventNumber fired_end = clock_.get_fired_end();
   const uint64_t undecided_count = ledger_.count_undecided_below(fired_end);
-  // The gaps among fresh events close by themselves.
-  const size_t gap_count = std::ranges::count_if(
-      ledger_.get_release_state().undecided,
-      [this](EventInterval gap) { return gap.first < attempts_.get_backlog_end(); });
   is_nearly_full |=
-      is_nearly_exhausted(gap_count, ReleaseState::kMaxGapCount - gap_count) ||
       is_nearly_exhausted(undecided_count, EventInterval{fired_end, storable_below}.count_events());
-  const Duration backlog_age =
-      next_event_ < fresh_event_ ? clock_.get_event_age(next_event_, now) : 0ns;
-  backlog_.update_pressure({is_busy, is_nearly_full, undecided_count, backlog_age}, now);
+  backlog_.update_pressure({is_busy, is_nearly_full, undecided_count}, now);
 }
 
 void Scheduler::handle_disconnect(uint16_t filter) {
@@ -223,6 +270,7 @@ void Scheduler::handle_disconnect(uint16_t filter) {
 
 void Scheduler::handle_commit(const LedgerEntry& entry, Time now) {
   menus_.handle_commit();
+  timer_.handle_commit(entry, now);
   if (const std::optional<double> seconds = outcomes_.handle_commit(statistics_, now)) {
     filters_.get_model().add_commit_time(*seconds, now);
   }
@@ -245,6 +293,7 @@ void Scheduler::reset_run() {
   attempts_.get_orphans().clear();
   attempts_.get_hedges().clear();
   outcomes_.clear();
+  wins_.reset_run();
   events_.erase_below(UINT64_MAX);
   available_times_.clear();
   early_reports_.clear();
@@ -257,7 +306,9 @@ void Scheduler::reset_run() {
 void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end,
                                  Time now) {
   conditions_.collect_records(records);
-  for (const EventInterval refused : outcomes_.collect_records(records, durable_end, now)) {
+  const std::vector<EventInterval> refusals = outcomes_.collect_records(records, durable_end, now);
+  wins_.remove_candidates(refusals);
+  for (const EventInterval refused : refusals) {
     for (EventNumber event = refused.first; event < refused.end; ++event) {
       events_.get_event(event).has_outcome = false;
     }

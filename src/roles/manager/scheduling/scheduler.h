@@ -14,8 +14,8 @@
 namespace talvik {
 
 /// Assigns the undecided events to filters in blocks, and picks one outcome for each event
-/// (docs/scheduling.md). Its state is soft: a new manager rebuilds it from the ledger and from the
-/// filters.
+/// (docs/internals/scheduling.md). Its state is soft: a new manager rebuilds it from the ledger and
+/// from the filters.
 class Scheduler {
  public:
   /// The references must outlive the scheduler.
@@ -50,12 +50,15 @@ class Scheduler {
   /// Call periodically while a required readout is out of contact. No build can end then, so that
   /// time is neither a filter's cost nor a reason for a hedge.
   void handle_source_outage(Time now) { source_outage_time_ = now; }
+  /// Call periodically. While storage is absent, the kept events wait in the readouts and not in
+  /// the filters. They are then selected again, as a backlog.
+  void set_storage_absent(bool is_absent);
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end, Time now);
   /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
   void cancel_attempts_after(EventNumber event);
 
-  /// Each lower event has been assigned, or has an outcome.
+  /// Each lower event has been assigned, or has an outcome. It steps back when storage returns.
   EventNumber get_next_event() const { return next_event_; }
   const ConditionsRecorder& get_conditions() const { return conditions_; }
   /// Each lower event that has not been assigned is in the backlog.
@@ -65,9 +68,12 @@ class Scheduler {
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }
+  WinNotifier& get_wins() { return wins_; }
+  EventTimer& get_timer() { return timer_; }
+  const EventTimer& get_timer() const { return timer_; }
   MenuSchedule& get_menus() { return menus_; }
-  FilterPool& get_filters() { return filters_; }
-  const FilterPool& get_filters() const { return filters_; }
+  FilterTable& get_filters() { return filters_; }
+  const FilterTable& get_filters() const { return filters_; }
   /// The filter that holds the oldest undecided event, if any does.
   std::optional<EventHolder> find_oldest_holder() const {
     return attempts_.find_most_advanced_holder(ledger_.decided_below);
@@ -78,11 +84,17 @@ class Scheduler {
 
   bool is_assigned(AttemptId attempt, EventNumber event);
   bool is_early(AttemptId attempt, EventNumber end_event) const;
-  void add_outcomes(uint16_t filter, const ProgressReport& report, bool is_hedge, Time now);
+  void add_outcomes(uint16_t filter, const ProgressReport& report, const AttemptProgress& progress,
+                    bool is_hedge, Time now);
   void add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedge, Time now);
   void add_early_outcomes(Time now);
+  void add_build(uint16_t filter, const Attempt* attempt, const BuildTimes& times,
+                 uint32_t event_count, Time now);
+  void advance_attempt(uint16_t filter, Attempt& attempt, const AttemptProgress& progress,
+                       Time now);
   void add_attempt(uint16_t filter, Attempt attempt, Duration report_interval);
   void cancel_attempt(uint16_t filter, Attempt& attempt);
+  void defer_kept_events(uint16_t filter, Attempt& attempt);
   void add_latency(const Attempt& attempt, size_t event_count, Time now);
   BacklogPolicy::Load get_backlog_load() const;
   void reset_run();
@@ -91,6 +103,7 @@ class Scheduler {
   void schedule_check(uint16_t filter, Time time);
   Time check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
                     Time processed_time);
+  void probe_pool(uint16_t index, std::optional<SourceId> source);
   Duration get_backoff(const Attempt& attempt) const;
   bool is_build_stalled(uint16_t filter, Attempt& attempt,
                         const std::function<bool(NodeId)>& is_responsive) const;
@@ -105,7 +118,7 @@ class Scheduler {
   void defer_late_events(Time now);
   std::optional<Time> assign_block(EventNumber first_event, BacklogPolicy::Share share, Time now);
   bool has_farm_credit() const;
-  uint32_t get_block_size(uint16_t filter, Duration extra_budget, Time now) const;
+  uint32_t get_block_size(uint16_t filter, Duration extra_budget) const;
   EventNumber find_boundary(EventNumber event);
   EventRange find_block(EventNumber first_event, EventNumber max_end);
   void send_assignment(uint16_t filter, EventRange events, Attempt attempt);
@@ -115,12 +128,14 @@ class Scheduler {
   const LedgerState& ledger_;
   const RunClock& clock_;
   uint64_t epoch_;
-  FilterPool filters_;
+  FilterTable filters_;
   EventTable events_;
   AttemptTracker attempts_;
-  FilterStatusSender status_sender_{transport_};
+  WinNotifier wins_{ledger_, transport_};
+  FilterStatusSender status_sender_{transport_, wins_};
   MenuSchedule menus_;
   ConditionsRecorder conditions_;
+  EventTimer timer_{ledger_, clock_, config_.latency_limit};
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;
 
@@ -140,6 +155,7 @@ class Scheduler {
   // Outcomes of earlier epochs that arrived before the records of their triggers.
   std::vector<std::pair<uint16_t, std::variant<ProgressReport, OutcomeReport>>> early_reports_;
   bool has_begun_assigning_ = false;
+  bool is_storage_absent_ = false;
 
   using Check = std::pair<Time, uint16_t>;
   std::priority_queue<Check, std::vector<Check>, std::greater<>> check_queue_;

@@ -15,7 +15,9 @@ constexpr size_t kMaxRoutineGapCount = 32;
 }  // namespace
 
 void ReleaseSender::handle_status(SourceId source, const ReadoutStatus& status) {
-  const uint64_t held_count = status.held_bytes / std::max(status.mean_fragment_bytes, 1U);
+  const uint64_t held_count =
+      (status.held_bytes - std::min(status.held_bytes, status.outage_bytes)) /
+      std::max(status.mean_fragment_bytes, 1U);
   const uint64_t free_count =
       status.capacity_end - std::min(status.capacity_end, status.resolved_below);
   Readout& readout = readouts_[source];
@@ -41,10 +43,11 @@ void ReleaseSender::send_due_statuses(Transport& transport, const ManagerStatus&
   std::array<Bytes, 2> bodies;
   const auto send_status = [&](SourceId source) {
     Readout& readout = readouts_[source];
-    Bytes& body = bodies[readout.needs_all_gaps ? 1 : 0];
+    const bool needs_all_gaps = readout.needs_all_gaps || status.is_storage_absent;
+    Bytes& body = bodies[needs_all_gaps ? 1 : 0];
     if (body.empty()) {
       ManagerStatus copy = status;
-      if (!readout.needs_all_gaps) copy.released.limit_gaps(kMaxRoutineGapCount);
+      if (!needs_all_gaps) copy.released.limit_gaps(kMaxRoutineGapCount);
       body = encode(copy);
     }
     transport.send_frame({Role::kReadout, source}, ManagerStatus::kType, body, {});

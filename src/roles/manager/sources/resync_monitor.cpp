@@ -31,6 +31,20 @@ bool may_have_tied_stamps(const BlockOutcome& outcome, const LedgerState& ledger
 
 }  // namespace
 
+void ResyncMonitor::handle_triggers(const TriggerSpan& span) {
+  const auto last = std::find(span.types.rbegin(), span.types.rend(), kUnknownTriggerType);
+  if (last == span.types.rend()) return;
+  unknown_type_end_ =
+      std::max<EventNumber>(unknown_type_end_, span.events.first + (span.types.rend() - last));
+}
+
+// Earlier events precede the last reset, or have substitute stamps. A trigger with a record lacks a
+// type only if the cluster file does not list it.
+EventNumber ResyncMonitor::get_first_relevant_event() const {
+  return std::max(ledger_.trigger.counter_origin,
+                  std::min(unknown_type_end_, ledger_.trigger.lost_record_end));
+}
+
 void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
   for (const LedgerRecord& record : entry.records) {
     if (const auto* resync = std::get_if<Resync>(&record);
@@ -43,6 +57,7 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
       if (change->kind == SourceChange::kUnmask) suspects_.erase(change->source);
     } else if (std::holds_alternative<RunStart>(record)) {
       suspects_.clear();
+      unknown_type_end_ = 0;
     } else if (!suspects_.empty() || std::holds_alternative<BlockOutcome>(record)) {
       for_each_outcome(record, [&](const BlockOutcome& outcome) { add_outcome(outcome, now); });
     }
@@ -54,7 +69,7 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
 // commit in any order, and those before a reset may commit after it.
 void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   const EventNumber end_event = outcome.get_events().end;
-  const EventNumber origin = ledger_.trigger.counter_origin;
+  const EventNumber origin = get_first_relevant_event();
   if (end_event <= origin) return;
   if (may_have_tied_stamps(outcome, ledger_)) return add_unrecorded_outcome(outcome);
   std::vector<MissingRange> ranges = outcome.missing;
@@ -97,7 +112,7 @@ void ResyncMonitor::add_unrecorded_outcome(const BlockOutcome& outcome) {
       first_event = std::min(first_event, outcome.first_event + range.first_index);
     }
   }
-  first_event = std::max(first_event, ledger_.trigger.counter_origin);
+  first_event = std::max(first_event, get_first_relevant_event());
   Suspect& suspect = suspects_[kUnknownSource];
   if (first_event > outcome.first_event && first_event > suspect.first_event)
     suspect.desynchronized_count = 0;

@@ -5,6 +5,7 @@
 
 #include "config/syntax/node_selector.h"
 #include "ledger/ledger_state.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik {
 
@@ -17,6 +18,8 @@ class ResyncMonitor {
   ResyncMonitor(const LedgerState& ledger, std::function<bool(SourceId)> is_verified, Time now)
       : ledger_(ledger), is_verified_(std::move(is_verified)), reset_time_(now) {}
 
+  /// Notes the substitutes of lost triggers. A healthy source may have received the originals.
+  void handle_triggers(const TriggerSpan& span);
   /// Call it after `entry` has been applied to the ledger.
   void handle_commit(const LedgerEntry& entry, Time now);
   /// Leaves out the sources that are down, or masked for `next_trigger`.
@@ -36,6 +39,7 @@ class ResyncMonitor {
     uint32_t resync_count = 0;  ///< The consecutive resyncs at which it was desynchronized.
   };
 
+  EventNumber get_first_relevant_event() const;
   void add_outcome(const BlockOutcome& outcome, Time now);
   void add_unrecorded_outcome(const BlockOutcome& outcome);
 
@@ -43,6 +47,7 @@ class ResyncMonitor {
   std::function<bool(SourceId)> is_verified_;
   std::map<SourceId, Suspect> suspects_;
   Time reset_time_;
+  EventNumber unknown_type_end_ = 0;  // Follows the last trigger with a stamp and without a type.
 };
 
 }  // namespace talvik

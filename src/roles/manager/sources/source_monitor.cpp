@@ -1,5 +1,7 @@
 #include "roles/manager/sources/source_monitor.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
@@ -198,6 +200,11 @@ void SourceMonitor::update_assignable_limit(SourceId source) {
 
 std::string SourceMonitor::describe_plugins() const {
   nlohmann::json description = nlohmann::json::object();
+  if (const std::optional<Playback>& playback = settings_.playback) {
+    description["playback"] = {{"run", playback->run},
+                               {"blocks", format_index_list(playback->blocks)},
+                               {"sample", fmt::format("{:016x}", playback->sample)}};
+  }
   std::map<std::pair<std::string, std::string>, IndexList> sources_by_plugin;
   for (SourceId source = 0; source < settings_.source_count; ++source) {
     if (!sources_[source].status_time) continue;

@@ -85,7 +85,8 @@ class SourceMonitor {
   EventNumber estimate_resolved_below(SourceId source, Time now) const;
   /// Returns the sources' part of RunStart::plugins, from the readouts' reports:
   ///   {"source": {"name", "version"}, "sources": [{"sources": "0-7", "name", "version"}]}
-  /// "source" is that of the lowest readout. A readout that has not reported is left out.
+  /// "source" is that of the lowest readout. A readout that has not reported is left out. A
+  /// playback adds {"playback": {"run", "blocks", "sample"}}.
   std::string describe_plugins() const;
 
  private:

@@ -38,7 +38,11 @@ void SourceRecovery::handle_commit(const LedgerEntry& entry, Time now) {
     }
     const auto* change = std::get_if<SourceChange>(&record);
     if (change == nullptr) continue;
-    if (change->kind == SourceChange::kDown) down_times_[change->source] = now;
+    // Otherwise `auto_mask_after` would undo an operator's unmask before the source can come up.
+    const bool is_operator_unmask = change->kind == SourceChange::kUnmask &&
+                                    std::holds_alternative<OperatorAction>(entry.records.front());
+    if (change->kind == SourceChange::kDown || is_operator_unmask)
+      down_times_[change->source] = now;
     // A source that an operator unmasks while it is down does not fail again.
     if (change->kind == SourceChange::kUnmask && !ledger_.is_down(change->source) &&
         ledger_.get_source_failure(change->source).response != SourceFailure::kMask) {

@@ -20,6 +20,7 @@ class SourceRecovery {
   SourceRecovery(const ManagerSettings& settings, const LedgerState& ledger,
                  const SourceMonitor& sources, const UnmaskHandshake& operator_unmask, Time now);
 
+  void handle_triggers(const TriggerSpan& span) { resyncs_.handle_triggers(span); }
   /// Call it after `entry` has been applied to the ledger.
   void handle_commit(const LedgerEntry& entry, Time now);
   /// Adds the records and the notice of at most one step to `records`. Their entry must not decide
@@ -72,7 +73,8 @@ class SourceRecovery {
   ResyncMonitor resyncs_;
   std::optional<BusyCause> resync_wait_cause_;  // The last one logged.
   std::map<SourceId, UnmaskBackoff> probations_;
-  std::map<SourceId, Time> down_times_;  // When each source last went down, or this epoch began.
+  // When each source last went down or was unmasked by an operator, or when this epoch began.
+  std::map<SourceId, Time> down_times_;
 };
 
 }  // namespace talvik

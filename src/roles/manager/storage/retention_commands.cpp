@@ -152,7 +152,7 @@ TransferReport create_transfer_report(const LedgerState& ledger) {
 
 RunCheckpoint create_run_checkpoint(LedgerState ledger) {
   ledger.menus = {.revision = ledger.menus.revision};  // The entry's MenuRecord replaces the rest.
-  return {ledger.run + 1, encode(ledger)};
+  return {ledger.run + 1, encode_checkpoint(ledger)};
 }
 
 }  // namespace talvik

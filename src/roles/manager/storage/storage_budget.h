@@ -7,7 +7,7 @@
 namespace talvik {
 
 /// Counts the events of which the storage nodes can still take two copies, however the filters pair
-/// the nodes (docs/transfer.md).
+/// the nodes (docs/reference/transfer.md).
 class StorageBudget {
  public:
   /// `event_bytes` is the expected size of a whole event. `large_fragment_bytes` may be in flight

@@ -8,6 +8,10 @@ namespace talvik {
 namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
+// An absence cancels the writes in progress, which a few late statuses must not do.
+constexpr Duration kMinAbsenceTime = 200ms;
+// While storage is absent, each kept event leaves a gap in the ledger's state and its checkpoint.
+constexpr size_t kMaxLedgerGapCount = 1 << 15;
 constexpr Duration kCongestionLifetime = 500ms;
 constexpr Duration kStalledEventAge = 1s;
 constexpr size_t kMaxMessageSize = 1 << 20;
@@ -156,12 +160,15 @@ uint64_t StorageMonitor::get_storable_bytes(Time now) const {
 }
 
 EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time now) const {
+  if (is_absent_ && ledger_.decided_above.size() < kMaxLedgerGapCount) return UINT64_MAX;
   const OutcomeCounts& counts = ledger_.counts;
   const auto kept_count = static_cast<double>(counts.accepted + counts.incomplete + 1);
   const double kept_fraction = std::min(
       kKeptFractionMargin * kept_count / (kept_count + static_cast<double>(counts.rejected)), 1.0);
+  const double record_bytes = kKeptFractionMargin * static_cast<double>(counts.reduced_bytes) /
+                              (kept_count + static_cast<double>(counts.rejected));
   const auto bytes_per_event =
-      static_cast<uint64_t>(kept_fraction * static_cast<double>(mean_event_bytes));
+      static_cast<uint64_t>(kept_fraction * static_cast<double>(mean_event_bytes) + record_bytes);
   const uint64_t event_count = get_storable_bytes(now) / std::max<uint64_t>(bytes_per_event, 1);
   return ledger_.skip_undecided_events(std::max<uint64_t>(event_count, 1));
 }
@@ -326,10 +333,24 @@ std::vector<uint16_t> StorageMonitor::get_writable_nodes(Time now) const {
     const bool is_writable =
         node.status_time ? node.connected && node.status.writable && is_committed_incarnation(index)
                          : ledger_.get_storage(index).up;
-    if (is_writable && !node.is_retired && now - node.timeout_start <= kSilenceTimeout)
+    if (is_writable && !node.is_retired && !node.is_drained &&
+        now - node.timeout_start <= kSilenceTimeout)
       writable.push_back(index);
   }
   return writable;
+}
+
+void StorageMonitor::update_absence(Time now) {
+  std::vector<uint16_t> present = get_writable_nodes(now);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const StorageNode& node = nodes_[index];
+    if (!node.is_retired && node.has_reported_within(kSilenceTimeout, now) &&
+        node.status.free_bytes < settings_.reserved_space + node.status.unsynced_bytes) {
+      present.push_back(index);
+    }
+  }
+  absence_start_ = domains_.spans_domains(present) ? kNever : std::min(absence_start_, now);
+  is_absent_ = now - kMinAbsenceTime >= absence_start_;
 }
 
 uint64_t StorageMonitor::get_trim_sequence() const {

@@ -23,14 +23,23 @@ class StorageMonitor {
   void restart_timeouts(Time now);
   /// Call it after ManagerSettings::members has changed.
   void update_members(Time now);
+  /// A drained node is not writable.
+  void set_drained(uint16_t node, bool is_drained) {
+    if (node < nodes_.size()) nodes_[node].is_drained = is_drained;
+  }
   const FailureDomains& get_domains() const { return domains_; }
 
   void stream_entries();
   void collect_records(std::vector<LedgerRecord>& records, Time now);
 
   std::vector<uint16_t> get_writable_nodes(Time now) const;
+  /// Call it periodically.
+  void update_absence(Time now);
+  /// True if failures have left no two failure domains for a while. A full node is not absent.
+  bool is_absent() const { return is_absent_; }
   /// Limits the assignments to the events that the free space can take. Nothing beyond an undecided
-  /// event can be pruned, so later events that filled the disks would block it forever.
+  /// event can be pruned, so later events that filled the disks would block it forever. While
+  /// storage is absent, no event takes space.
   EventNumber get_storable_below(uint64_t mean_event_bytes, Time now) const;
   /// Limits the triggers to those that fit even if all are kept, as they are once a readout fails.
   /// A luminosity block can be pruned only after all its events are stored.
@@ -62,7 +71,8 @@ class StorageMonitor {
     uint64_t decided_count = 0;
     RunNumber counted_run = 0;
     std::optional<RelocationRequest> request;
-    bool is_retired = false;         ///< Listed in `cluster.retired`, and no longer deferred.
+    bool is_retired = false;  ///< Listed in `cluster.retired`, and no longer deferred.
+    bool is_drained = false;
     Time disk_fault_start = kNever;  ///< Of the reports that count toward `storage_timeout`.
     Time disk_fault_end;             ///< The latest report of a disk that does not work.
     /// For how long its disk must work before it is marked up. Doubles with each disk failure.
@@ -95,6 +105,8 @@ class StorageMonitor {
   const LedgerState& ledger_;
   FailureDomains domains_;
   std::vector<StorageNode> nodes_;
+  Time absence_start_ = kNever;
+  bool is_absent_ = false;
 };
 
 }  // namespace talvik

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/restoration.h"
+#include "ledger/unknown_version.h"
 #include "roles/storage/archive/ledger_quarantine.h"
 #include "roles/storage/disk/file_io.h"
 #include "roles/storage/intake/unrecorded_batches.h"
@@ -40,23 +41,6 @@ LedgerSummary summarize_archive(const LastFile& last) {
   return summary;
 }
 
-/// True if `input` begins with an intact record that only a newer build can read.
-bool begins_with_unknown_version(ByteView input) {
-  Decoder header(input);
-  uint32_t checksum = 0;
-  RecordFormat format{};
-  if (!header.read(checksum) || !header.read(format.magic) || !header.read(format.version))
-    return false;
-  ByteView remaining = input;
-  const std::optional<ByteView> body = read_record(remaining, format);
-  if (!body) return false;
-  if (format.magic == kLedgerSummaryFormat.magic) return !parse_ledger_summary(input);
-  uint16_t version = 0;
-  return format.magic == kLedgerEntryFormat.magic &&
-         (format.version != kLedgerEntryFormat.version ||
-          (Decoder(*body).read(version) && !is_known_ledger_version(version)));
-}
-
 /// A build of commit cbf6d5c reads no label, and truncates the last file that begins with an entry
 /// of version 1 or 2 before the first newer one. It changes nothing if it cannot open a later file.
 void lock_out_first_release(FileSystem& disk, uint64_t file_index, ByteView contents) {
@@ -90,7 +74,7 @@ LastFile find_last_file(FileSystem& disk, bool rewrite, bool quarantines) {
         quarantine_file(disk, path);
       }
       const std::optional<LedgerFile> file = parse_ledger_file(contents, *file_index);
-      if (begins_with_unknown_version(ByteView(contents).subspan(file ? file->valid_size : 0)))
+      if (has_unknown_version(contents, file))
         return {.file_index = *file_index, .has_unknown_version = true};
       if (!file || file->entries.empty()) continue;
       contents.resize(file->valid_size);
@@ -151,7 +135,7 @@ void LedgerArchive::load_last_file() {
       spdlog::critical(
           "{} has a record of a version above this build's ledger version {}; the node leaves its "
           "disk unchanged and does not join; install the newer build again",
-          get_ledger_file_path(last->file_index), kLedgerVersion);
+          get_ledger_file_path(last->file_index), kNewestClusterVersion);
       next_job_time_ = kNever;
       return;
     }

@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kHugePageSize = 2 << 20;
 
 size_t get_capacity(size_t size) {
-  return size >= kHugePageSize ? round_up(size, kHugePageSize)
-                               : std::bit_ceil(std::max(size, kSegmentAlignment));
+  return size > kHugePageSize / 4 ? round_up(size, kHugePageSize)
+                                  : std::bit_ceil(std::max(size, kSegmentAlignment));
 }
 
 uint8_t* allocate_pages(size_t capacity) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <set>
 #include <utility>
 
 #include "base/assert.h"
@@ -52,8 +51,10 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
                       .kind = request.kind,
                       .time = now,
                       .sequence = ++request_count_};
-  if (credits_.try_emplace(key, credit).second)
+  if (credits_.try_emplace(key, credit).second) {
     requests_.at(request.kind).emplace(credit.sequence, key);
+    request_keys_.at(request.kind).insert(key);
+  }
   if (request.kind == WriteCreditRequest::kIncomplete &&
       heartbeat_intervals_.emplace(filter, kFirstHeartbeatInterval).second) {
     heartbeats_.emplace(now + kFirstHeartbeatInterval, filter);
@@ -68,21 +69,25 @@ void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_
   const Credit& grant = expired && credit.state != Credit::kGranted ? expired.mapped() : credit;
   if (grant.state == Credit::kGranted)
     link_rate_.add_sample(received_bytes_ - grant.received_bytes, now - grant.time, now);
-  set_state(credit, Credit::kUsed);
+  set_state({filter, batch_id}, credit, Credit::kUsed);
 }
 
 void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
   expired_credits_.erase({filter, batch_id});
+  awaited_keys_.erase({filter, batch_id});
   if (auto entry = credits_.extract({filter, batch_id})) {
-    set_state(entry.mapped(), Credit::kRequested);
+    set_state(entry.key(), entry.mapped(), Credit::kRequested);
   }
 }
 
 void CreditIssuer::handle_disconnect(uint16_t filter) {
   if (heartbeat_intervals_.erase(filter) > 0)
     std::erase_if(heartbeats_, [&](const auto& heartbeat) { return heartbeat.second == filter; });
-  std::erase_if(expired_credits_, [&](const auto& entry) { return entry.first.first == filter; });
-  auto entry = credits_.lower_bound({filter, 0});
+  const Key first{filter, 0};
+  const Key last{filter, UINT64_MAX};
+  expired_credits_.erase(expired_credits_.lower_bound(first), expired_credits_.upper_bound(last));
+  awaited_keys_.erase(awaited_keys_.lower_bound(first), awaited_keys_.upper_bound(last));
+  auto entry = credits_.lower_bound(first);
   while (entry != credits_.end() && entry->first.first == filter) {
     release_credit(filter, (entry++)->first.second);
   }
@@ -131,11 +136,9 @@ Time CreditIssuer::get_grant_time(const Credit& credit, Time now) const {
 }
 
 bool CreditIssuer::has_incomplete_request(uint16_t filter) const {
-  return std::any_of(credits_.lower_bound({filter, 0}), credits_.upper_bound({filter, UINT64_MAX}),
-                     [](const auto& entry) {
-                       return entry.second.kind == WriteCreditRequest::kIncomplete &&
-                              entry.second.state == Credit::kRequested;
-                     });
+  const std::set<Key>& keys = request_keys_[WriteCreditRequest::kIncomplete];
+  const auto key = keys.lower_bound({filter, 0});
+  return key != keys.end() && key->first == filter;
 }
 
 Time CreditIssuer::send_heartbeats(Time now) {
@@ -161,11 +164,21 @@ bool CreditIssuer::is_sending(uint16_t filter, Time now) const {
   return now < transport_.get_payload_progress_time({Role::kFilter, filter}, now) + kCreditLifetime;
 }
 
+// Counts the filters that have a granted or expired credit, and are sending.
+size_t CreditIssuer::count_senders(Time now) const {
+  size_t count = 0;
+  for (auto key = awaited_keys_.begin(); key != awaited_keys_.end();
+       key = awaited_keys_.upper_bound({key->first, UINT64_MAX})) {
+    count += is_sending(key->first, now) ? 1 : 0;
+  }
+  return count;
+}
+
 // True if another filter waits for the limit that `kind` counts against.
 bool CreditIssuer::has_competing_request(uint16_t filter, Kind kind) const {
   const auto has_request = [&](Kind request_kind) {
-    return std::ranges::any_of(requests_.at(request_kind),
-                               [&](const auto& entry) { return entry.second.first != filter; });
+    const std::set<Key>& keys = request_keys_.at(request_kind);
+    return !keys.empty() && (keys.begin()->first != filter || keys.rbegin()->first != filter);
   };
   if (kind == WriteCreditRequest::kIncomplete) return has_request(kind);
   return has_request(WriteCreditRequest::kAccepted) || has_request(WriteCreditRequest::kHedge);
@@ -175,36 +188,32 @@ bool CreditIssuer::has_competing_request(uint16_t filter, Kind kind) const {
 // for its filter. Only a further grant can tell, so one more filter may send each time that the age
 // of a credit doubles. That includes a filter without progress: on a full link it may be waiting
 // for a TCP retransmission, and each further sender would stall more connections.
-bool CreditIssuer::should_expire(uint16_t filter, const Credit& credit, Time now) const {
+bool CreditIssuer::should_expire(uint16_t filter, const Credit& credit, size_t sender_count,
+                                 Time now) const {
   const bool is_overtaken =
       received_bytes_ - credit.received_bytes > 2 * (get_limit_bytes() + credit.size_bytes);
   if (is_overtaken) return true;
   if (is_sending(filter, now) && !has_competing_request(filter, credit.kind)) return false;
-  const double max_sender_count = std::log2((now - credit.time) / kCreditLifetime);
-  std::set<uint16_t> senders;
-  const auto exceeds_sender_limit = [&](const Key& key) {
-    if (!senders.contains(key.first) && is_sending(key.first, now)) senders.insert(key.first);
-    return static_cast<double>(senders.size()) > max_sender_count;
-  };
-  return std::ranges::none_of(grants_, exceeds_sender_limit) &&
-         std::ranges::none_of(expired_credits_, exceeds_sender_limit,
-                              &std::pair<const Key, Credit>::first);
+  return static_cast<double>(sender_count) <= std::log2((now - credit.time) / kCreditLifetime);
 }
 
 Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
   write_state_ = state;
+  std::optional<size_t> sender_count;
   while (Credit* credit = find_first_grant()) {
     if (now < credit->expiry) break;
+    if (!sender_count) sender_count = count_senders(now);
     const Key key = grants_.front();
-    if (!should_expire(key.first, *credit, now)) {
+    if (!should_expire(key.first, *credit, *sender_count, now)) {
       credit->expiry = now + kCreditLifetime;
       grants_.pop_front();
       grants_.push_back(key);
       continue;
     }
     const Credit expired = *credit;
-    release_credit(grants_.front().first, grants_.front().second);
-    expired_credits_[grants_.front()] = expired;
+    release_credit(key.first, key.second);
+    expired_credits_[key] = expired;
+    awaited_keys_.insert(key);
   }
   Time wake_time = kNever;
   for (const std::map<uint64_t, Key>& queue : requests_) {
@@ -220,7 +229,7 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
         if (oldest != nullptr) wake_time = std::min(wake_time, oldest->expiry);
         break;
       }
-      set_state(*credit, Credit::kGranted);
+      set_state(key, *credit, Credit::kGranted);
       if (credit->kind == WriteCreditRequest::kIncomplete) {
         incomplete_share_time_ =
             now + kIncompleteShareDivisor * get_transfer_time(credit->size_bytes, max_write_rate_);
@@ -265,8 +274,11 @@ bool CreditIssuer::has_backlog() const {
   return std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= get_limit_bytes() / 4;
 }
 
-void CreditIssuer::set_state(Credit& credit, Credit::State state) {
+void CreditIssuer::set_state(const Key& key, Credit& credit, Credit::State state) {
   requests_.at(credit.kind).erase(credit.sequence);
+  request_keys_.at(credit.kind).erase(key);
+  if (state == Credit::kGranted) awaited_keys_.insert(key);
+  if (state == Credit::kUsed) awaited_keys_.erase(key);
   if (credit.state == Credit::kGranted) unreceived_bytes_ -= credit.size_bytes;
   if (state == Credit::kGranted) unreceived_bytes_ += credit.size_bytes;
   uint64_t& granted_bytes = granted_bytes_.at(credit.kind);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "config/tables/storage_config.h"
 #include "roles/storage/intake/peak_rate.h"
@@ -65,12 +66,13 @@ class CreditIssuer {
   bool has_incomplete_request(uint16_t filter) const;
   Time send_heartbeats(Time now);
   bool is_sending(uint16_t filter, Time now) const;
+  size_t count_senders(Time now) const;
   bool has_competing_request(uint16_t filter, Kind kind) const;
-  bool should_expire(uint16_t filter, const Credit& credit, Time now) const;
+  bool should_expire(uint16_t filter, const Credit& credit, size_t sender_count, Time now) const;
   bool has_capacity(const Credit& credit) const;
   uint64_t get_limit_bytes() const;
   bool has_backlog() const;
-  void set_state(Credit& credit, Credit::State state);
+  void set_state(const Key& key, Credit& credit, Credit::State state);
 
   Transport& transport_;
   uint64_t limit_bytes_;
@@ -89,6 +91,8 @@ class CreditIssuer {
   uint64_t request_count_ = 0;
   // The credits in state kRequested, by kind and sequence.
   std::array<std::map<uint64_t, Key>, WriteCreditRequest::kKindCount> requests_;
+  std::array<std::set<Key>, WriteCreditRequest::kKindCount> request_keys_;  // Of the same credits.
+  std::set<Key> awaited_keys_;  // Of the credits that are kGranted or expired.
   std::deque<Key> grants_;
 };
 

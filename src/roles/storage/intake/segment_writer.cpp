@@ -99,78 +99,112 @@ void write_probe_file(FileSystem& disk) {
 
 }  // namespace
 
+// Under a rate limit, a backlog does not wait for the disk.
+SegmentWriter::SegmentWriter(const StorageConfig& config,
+                             std::function<std::unique_ptr<DiskQueue>()> create_queue)
+    : config_(config),
+      create_queue_(std::move(create_queue)),
+      queues_(config.max_write_rate > 0 ? 1 : kMaxQueueCount) {
+  queues_.front().disk = create_queue_();
+}
+
 bool SegmentWriter::is_writable() const {
   return !failing_ && space_.free_bytes >= config_.reserved_space + unsynced_bytes_;
 }
 
 Duration SegmentWriter::predict_write_latency(Time now) const {
   const Duration limit_wait = rate_limit_.get_state(now).get_wait_time();
-  if (sync_start_time_ == kNever) return limit_wait + sync_time_;
-  const Duration elapsed = now - sync_start_time_;
+  const Time start_time =
+      std::ranges::min_element(queues_, {}, &Queue::sync_start_time)->sync_start_time;
+  if (start_time == kNever) return limit_wait + sync_time_;
+  const Duration elapsed = now - start_time;
   return std::max(limit_wait, sync_time_ - elapsed) + std::max(sync_time_, elapsed);
 }
 
-void SegmentWriter::add_write(Write write) {
-  unsynced_bytes_ += write.buffer->size;
-  writes_.push_back(std::move(write));
+size_t SegmentWriter::select_queue() const {
+  return std::ranges::min_element(queues_, {},
+                                  [this](const Queue& queue) {
+                                    return std::max(queue.unsynced_bytes + 1, get_group_size());
+                                  }) -
+         queues_.begin();
 }
 
-void SegmentWriter::write_group(Time now) {
+void SegmentWriter::add_write(Write write) {
+  Queue& queue = queues_.at(write.queue_index);
+  if (!queue.disk) queue.disk = create_queue_();
+  unsynced_bytes_ += write.buffer->size;
+  queue.unsynced_bytes += write.buffer->size;
+  queue.writes.push_back(std::move(write));
+}
+
+void SegmentWriter::write_group(Queue& queue, Time now) {
   std::map<uint64_t, std::vector<Extent>> group;
-  uint64_t group_bytes = 0;
-  for (const Write& write : writes_) {
-    if (group_bytes > 0 && group_bytes + write.buffer->size > config_.max_unsynced_size) break;
+  for (const Write& write : queue.writes) {
+    if (queue.submitted_count > 0 &&
+        (queue.submitted_bytes >= get_group_size() ||
+         submitted_bytes_ + write.buffer->size > config_.max_unsynced_size)) {
+      break;
+    }
     group[write.segment_id].push_back({write.offset, write.buffer});
-    group_bytes += write.buffer->size;
+    queue.submitted_bytes += write.buffer->size;
+    submitted_bytes_ += write.buffer->size;
     rate_limit_.charge_batch(write.buffer->size, now);
-    ++submitted_count_;
+    ++queue.submitted_count;
   }
-  has_directory_sync_ = std::ranges::any_of(
+  queue.has_directory_sync = std::ranges::any_of(
       group, [](const auto& entry) { return entry.second.front().offset == kSegmentAlignment; });
-  submitted_bytes_ = group_bytes;
-  sync_start_time_ = now;
+  queue.group_number = ++group_count_;
+  queue.sync_start_time = now;
+  queue.job_running = true;
   measurement_requested_ = false;
-  job_running_ = true;
+  // The syncs of other processes, such as etcd, wait behind the system calls of all busy queues.
+  StorageConfig config = config_;
+  config.max_write_size /=
+      std::ranges::count_if(queues_, [](const Queue& other) { return !other.writes.empty(); });
   submit_job(
-      queue_,
-      [config = config_, group = std::move(group)](FileSystem& disk) {
+      *queue.disk,
+      [config, group = std::move(group)](FileSystem& disk) {
         for (const auto& [segment_id, extents] : group) {
           write_extents(disk, config, segment_id, extents);
         }
         return disk.get_space();
       },
-      [this](std::optional<DiskSpace> space, Time time) { finish_job(space, time); });
+      [this, &queue](std::optional<DiskSpace> space, Time time) {
+        // A failure in another queue may have taken the error of the directory's sync.
+        finish_job(queue, failing_ ? std::nullopt : space, time);
+      });
 }
 
 void SegmentWriter::probe_disk(Time now) {
+  Queue& queue = queues_.front();
   const bool is_measured = std::exchange(measurement_requested_, false);
-  if (is_measured) sync_start_time_ = now;
-  job_running_ = true;
+  if (is_measured) queue.sync_start_time = now;
+  queue.job_running = true;
   submit_job(
-      queue_,
+      *queue.disk,
       [should_write = failing_ || is_measured,
        reserved_bytes = config_.reserved_space](FileSystem& disk) {
         const DiskSpace space = disk.get_space();
         if (should_write && space.free_bytes >= reserved_bytes) write_probe_file(disk);
         return space;
       },
-      [this](std::optional<DiskSpace> space, Time now) { finish_job(space, now); });
+      [this, &queue](std::optional<DiskSpace> space, Time now) { finish_job(queue, space, now); });
 }
 
-void SegmentWriter::finish_job(std::optional<DiskSpace> space, Time now) {
+void SegmentWriter::finish_job(Queue& queue, std::optional<DiskSpace> space, Time now) {
   const bool was_writable = is_writable();
-  job_running_ = false;
-  if (sync_start_time_ != kNever) sync_time_ = now - std::exchange(sync_start_time_, kNever);
-  if (std::exchange(has_directory_sync_, false)) sync_time_ /= 2;
-  submitted_bytes_ = 0;
+  queue.job_running = false;
+  if (queue.sync_start_time != kNever)
+    sync_time_ = now - std::exchange(queue.sync_start_time, kNever);
+  if (std::exchange(queue.has_directory_sync, false)) sync_time_ /= 2;
+  submitted_bytes_ -= std::exchange(queue.submitted_bytes, 0);
   failing_ = !space;
   space_ = space.value_or(space_);
   next_probe_time_ = now + kRetryInterval;
+  complete_writes(queue, std::exchange(queue.submitted_count, 0), now);
   // Linux marks pages clean when their write-back fails, so a repeated sync would prove nothing.
-  if (failing_) submitted_count_ = writes_.size();
-  for (; submitted_count_ > 0; --submitted_count_, writes_.pop_front()) {
-    unsynced_bytes_ -= writes_.front().buffer->size;
-    writes_.front().completion(!failing_, now);
+  for (Queue& other : queues_) {
+    if (failing_ && !other.job_running) complete_writes(other, other.writes.size(), now);
   }
   if (is_writable() != was_writable) {
     spdlog::info("writable={}: failing={} free_bytes={} reserved_space={}", !was_writable, failing_,
@@ -178,16 +212,35 @@ void SegmentWriter::finish_job(std::optional<DiskSpace> space, Time now) {
   }
 }
 
-Time SegmentWriter::advance(Time now) {
-  if (job_running_) return kNever;
-  const Time due_time =
-      writes_.empty() ? next_probe_time_ : now + rate_limit_.get_state(now).get_wait_time();
-  if (now < due_time) return due_time;
-  if (writes_.empty()) {
-    probe_disk(now);
-  } else {
-    write_group(now);
+void SegmentWriter::complete_writes(Queue& queue, size_t count, Time now) {
+  for (; count > 0; --count, queue.writes.pop_front()) {
+    unsynced_bytes_ -= queue.writes.front().buffer->size;
+    queue.unsynced_bytes -= queue.writes.front().buffer->size;
+    queue.writes.front().completion(!failing_, now);
   }
+}
+
+Time SegmentWriter::advance(Time now) {
+  const auto is_ready = [](const Queue& queue) {
+    return !queue.job_running && !queue.writes.empty();
+  };
+  // The queues take turns, so that none waits forever for room for a large batch.
+  while (true) {
+    Queue& queue = *std::ranges::min_element(queues_, {}, [&](const Queue& candidate) {
+      return std::pair(!is_ready(candidate), candidate.group_number);
+    });
+    if (!is_ready(queue)) break;
+    if (submitted_bytes_ > 0 &&
+        submitted_bytes_ + queue.writes.front().buffer->size > config_.max_unsynced_size) {
+      return kNever;
+    }
+    const Duration wait_time = rate_limit_.get_state(now).get_wait_time();
+    if (wait_time > 0ns) return now + wait_time;
+    write_group(queue, now);
+  }
+  if (std::ranges::any_of(queues_, &Queue::job_running)) return kNever;
+  if (now < next_probe_time_) return next_probe_time_;
+  probe_disk(now);
   return kNever;
 }
 

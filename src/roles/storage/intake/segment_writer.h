@@ -9,10 +9,15 @@
 
 namespace talvik::storage {
 
-/// Appends to staging segments. All writes that arrive during one sync share the next.
+/// Appends to staging segments. All writes that arrive during one sync share the next. A backlog
+/// spreads over several queues. Each has its own segments, because file systems serialize the
+/// appends to one file.
 class SegmentWriter {
  public:
+  static constexpr size_t kMaxQueueCount = 4;
+
   struct Write {
+    size_t queue_index = 0;  ///< The same for all writes of a segment.
     uint64_t segment_id = 0;
     uint64_t offset = 0;
     std::shared_ptr<BufferPool::Buffer> buffer;
@@ -21,7 +26,9 @@ class SegmentWriter {
     std::function<void(bool synced, Time now)> completion;
   };
 
-  SegmentWriter(const StorageConfig& config, DiskQueue& queue) : config_(config), queue_(queue) {}
+  /// Calls `create_queue` at once, and again whenever the load needs a further queue.
+  SegmentWriter(const StorageConfig& config,
+                std::function<std::unique_ptr<DiskQueue>()> create_queue);
 
   /// False until the first probe, after a failure until a probe succeeds, and while the free space
   /// is within `reserved_space`.
@@ -45,28 +52,41 @@ class SegmentWriter {
   /// would otherwise never learn that its disk is fast again.
   void request_measurement() { measurement_requested_ = true; }
 
+  /// Returns the first queue without a backlog, or else the one with the least.
+  size_t select_queue() const;
   /// The first write to a segment must have the offset kSegmentAlignment.
   void add_write(Write write);
   Time advance(Time now);
 
  private:
-  void write_group(Time now);
+  struct Queue {
+    std::deque<Write> writes;
+    uint64_t unsynced_bytes = 0;
+    size_t submitted_count = 0;  // The first elements of `writes`.
+    uint64_t submitted_bytes = 0;
+    uint64_t group_number = 0;  // Of its latest group, among those of all queues.
+    bool job_running = false;
+    bool has_directory_sync = false;  // The running job starts a segment, and so syncs twice.
+    Time sync_start_time = kNever;    // Of the running job, if it writes.
+    std::unique_ptr<DiskQueue> disk;  // Last: its running job shares the buffers of `writes`.
+  };
+
+  uint64_t get_group_size() const { return config_.max_unsynced_size / queues_.size(); }
+  void write_group(Queue& queue, Time now);
   void probe_disk(Time now);
-  void finish_job(std::optional<DiskSpace> space, Time now);
+  void finish_job(Queue& queue, std::optional<DiskSpace> space, Time now);
+  void complete_writes(Queue& queue, size_t count, Time now);
 
   const StorageConfig& config_;
-  DiskQueue& queue_;
-  std::deque<Write> writes_;
-  size_t submitted_count_ = 0;  // The first elements of `writes_`.
+  std::function<std::unique_ptr<DiskQueue>()> create_queue_;
+  std::deque<Queue> queues_;
+  uint64_t group_count_ = 0;
   uint64_t submitted_bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   DiskSpace space_;
-  bool job_running_ = false;
-  bool has_directory_sync_ = false;  // The running job starts a segment, and so syncs twice.
   bool failing_ = true;
   bool measurement_requested_ = true;
   Duration sync_time_{};
-  Time sync_start_time_ = kNever;  // Of the running job, if it writes.
   WriteRateLimit rate_limit_{config_};
   Time next_probe_time_;
 };

@@ -123,21 +123,22 @@ void StagingArea::insert_batch(const BatchHeader& header, Batch batch) {
   Segment& segment = segments_.at(batch.location.segment_id);
   segment.keys.insert(key);
   segment.unplaced_keys.insert(key);
-  batch.events = {header.first_event, header.first_event + header.event_count};
   staged_bytes_ += batch.location.entry.size;
   batches_[key] = std::move(batch);
 }
 
 uint64_t StagingArea::select_segment(const Arrival& arrival, Time now) {
   const bool is_raw = is_raw_batch(arrival.header.first_event);
+  const size_t queue_index = writer_.select_queue();
   for (const auto& [segment_id, segment] : segments_) {
-    if (segment.open && segment.run == arrival.header.run &&
+    if (segment.open && segment.run == arrival.header.run && segment.queue_index == queue_index &&
         segment.from_peer == arrival.from_peer && segment.is_raw == is_raw) {
       return segment_id;
     }
   }
   const uint64_t segment_id = combine_seeds(context_.incarnation, segment_count_++);
   segments_[segment_id] = {.run = arrival.header.run,
+                           .queue_index = queue_index,
                            .from_peer = arrival.from_peer,
                            .is_raw = is_raw,
                            .open_time = now};
@@ -170,7 +171,7 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
     ++segment.unsynced_count;
     insert_batch(header, {.location = location});
     writer_.add_write(
-        {segment_id, location.entry.offset, std::move(arrival.buffer),
+        {segment.queue_index, segment_id, location.entry.offset, std::move(arrival.buffer),
          [=, this](bool synced, Time time) { finish_write(key, location, synced, time); }});
   }
   Batch& batch = batches_.at(key);
@@ -275,7 +276,7 @@ bool StagingArea::may_be_placed(const BatchKey& key) const {
   const LedgerSummary& ledger = context_.ledger;
   if (!batch.synced) return true;
   if (context_.get_pruning_ledger().is_pruned(key)) return false;
-  return (batch.recovered && keep_recovered_) || !ledger.is_decided(key.run, batch.events) ||
+  return (batch.recovered && keep_recovered_) || !ledger.is_decided(key) ||
          std::ranges::any_of(batch.claims, [&](const CopyClaim& claim) {
            return claim.term == get_relocation_term(ledger, claim.kept_node);
          });

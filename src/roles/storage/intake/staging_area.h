@@ -66,7 +66,6 @@ class StagingArea {
  private:
   struct Batch {
     Location location;
-    EventInterval events;
     bool synced = false;
     bool recovered = false;
     std::vector<CopyClaim> claims;
@@ -74,6 +73,7 @@ class StagingArea {
   };
   struct Segment {
     RunNumber run = 0;
+    size_t queue_index = 0;  ///< Of the SegmentWriter.
     bool from_peer = false;
     bool is_raw = false;  ///< Raw batches would keep the events in their segment from being pruned.
     bool open = true;

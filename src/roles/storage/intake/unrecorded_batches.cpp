@@ -22,9 +22,7 @@ void keep_unrecorded_batches(FileSystem& disk, const LedgerSummary& restored) {
     // A quarantined file may never be readable, and the node does not delete it.
     try_operation(scan_file, [&](const auto& /*error*/) { return suffix != std::string::npos; });
     for (const auto& [header, entry] : batches) {
-      if (restored.is_decided(header.run,
-                              {header.first_event, header.first_event + header.event_count}))
-        continue;
+      if (restored.is_decided({header.run, header.first_event, header.batch_id})) continue;
       replace_file(
           disk,
           fmt::format("{}/{}/{:012}-{:016x}.tvb", kUnrecordedDirectory,

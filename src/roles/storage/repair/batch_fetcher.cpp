@@ -8,9 +8,11 @@ namespace talvik::storage {
 namespace {
 
 constexpr Duration kTimeoutRetryInterval = 500ms;
+/// A peer answers the probes that wait for its disk with one job.
+constexpr size_t kMaxRequestCount = 64;
 
 /// At least one batch is read while another is sent. The sender holds each response in memory.
-size_t get_max_request_count(uint64_t largest_size) {
+size_t get_max_payload_count(uint64_t largest_size) {
   constexpr uint64_t kRequestedBytes = 4 << 20;
   return largest_size == 0 ? 2 : std::clamp<size_t>(kRequestedBytes / largest_size, 2, 16);
 }
@@ -46,6 +48,7 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   if (request == requested_.end() || request->asked_peers.back() != peer.index) return;
   Fetch fetch = std::move(*request);
   requested_.erase(request);
+  handle_payload_start(peer, 0, now);  // The other requests have waited for this one.
   if (!fetch.placement.other_holder) {
     // The holders read their copies only once both list them, because a refusal is retried.
     const auto [first, second] = fetch.placement.holders;
@@ -82,7 +85,7 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
 void BatchFetcher::handle_payload_start(NodeId peer, uint64_t size_bytes, Time now) {
   for (Fetch& fetch : requested_) {
     if (fetch.asked_peers.back() != peer.index) continue;
-    fetch.deadline = now + get_transfer_timeout(size_bytes);
+    fetch.deadline = std::max(fetch.deadline, now + get_transfer_timeout(size_bytes));
   }
 }
 
@@ -119,10 +122,13 @@ void BatchFetcher::finish_surplus_probe(const Fetch& fetch) {
 }
 
 Time BatchFetcher::advance(Time now) {
-  const bool may_fetch =
-      now >= next_request_time_ && unsynced_bytes_ <= 2 * context_.config.max_unsynced_size;
-  while (!waiting_.empty() && requested_.size() < get_max_request_count(largest_size_) &&
-         (may_fetch || is_fetching_stopped_ || waiting_.front().is_probe)) {
+  const auto may_fetch = [&] {
+    const size_t payload_count = std::ranges::count(requested_, false, &Fetch::is_probe);
+    return now >= next_request_time_ && unsynced_bytes_ <= 2 * context_.config.max_unsynced_size &&
+           payload_count < get_max_payload_count(largest_size_);
+  };
+  while (!waiting_.empty() && requested_.size() < kMaxRequestCount &&
+         (may_fetch() || is_fetching_stopped_ || waiting_.front().is_probe)) {
     Fetch fetch = std::move(waiting_.front());
     waiting_.pop_front();
     const bool is_surplus = !fetch.placement.other_holder;

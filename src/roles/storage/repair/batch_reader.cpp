@@ -77,23 +77,74 @@ bool is_batch_published(FileSystem& disk, const BatchKey& key, BatchReader::Cach
   return is_listed;
 }
 
+ReadResult read_stored_batch(FileSystem& disk, const BatchKey& key,
+                             const std::optional<StagingArea::Location>& staged,
+                             BatchReader::CachedSegment& cached) {
+  const auto file =
+      staged ? open_existing_file(disk, get_staging_path(staged->segment_id)) : nullptr;
+  return file ? read_entry(*file, key.run, staged->entry) : read_published_batch(disk, key, cached);
+}
+
+struct ProbeTask {
+  BatchKey key;
+  std::optional<StagingArea::Location> staged;
+  bool reads_batch = false;
+  bool is_started = false;
+  std::optional<bool> is_present;  ///< Unset if the task has not started, or has failed.
+  bool is_damaged = false;
+};
+
+/// Starts no further task after a disk error, or after reading kMaxReadBytes of batches.
+void run_probe_tasks(FileSystem& disk, std::vector<ProbeTask>& tasks,
+                     BatchReader::CachedSegment& cached) {
+  constexpr size_t kMaxReadBytes = 1 << 20;
+  size_t read_bytes = 0;
+  for (ProbeTask& task : tasks) {
+    if (read_bytes >= kMaxReadBytes) return;
+    task.is_started = true;
+    if (!task.reads_batch) {
+      task.is_present = is_batch_published(disk, task.key, cached);
+      continue;
+    }
+    const ReadResult result = read_stored_batch(disk, task.key, task.staged, cached);
+    task.is_present = !result.batch.empty();
+    task.is_damaged = result.damaged;
+    read_bytes += result.batch.size();
+  }
+}
+
 }  // namespace
 
 void BatchReader::probe_batch(const BatchKey& key, bool verifies, ProbeCompletion completion) {
-  if (verifies || has_failed_read_ || staging_.find_batch(key)) {
-    return read(key,
-                [completion = std::move(completion)](std::optional<ByteView> batch, Time /*now*/) {
-                  completion(batch ? std::optional(!batch->empty()) : std::nullopt);
-                });
+  probes_.push_back({key, verifies, std::move(completion)});
+  if (probes_.size() == 1) start_probe_job();
+}
+
+void BatchReader::start_probe_job() {
+  const auto tasks = std::make_shared<std::vector<ProbeTask>>();
+  for (const Probe& probe : probes_) {
+    const std::optional<StagingArea::Location> staged = staging_.find_batch(probe.key);
+    tasks->push_back({probe.key, staged, probe.verifies || has_failed_read_ || staged});
   }
-  submit_job(
-      queue_,
-      [key, cached = cached_segment_](FileSystem& disk) {
-        return is_batch_published(disk, key, *cached);
-      },
-      [completion = std::move(completion)](std::optional<bool> is_published, Time /*now*/) {
-        completion(is_published);
-      });
+  tasks->front().is_started = true;  // It gets the error of a job that fails without running.
+  queue_.submit([tasks, cached = cached_segment_](
+                    FileSystem& disk) { run_probe_tasks(disk, *tasks, *cached); },
+                [this, tasks](std::error_code /*error*/, Time /*now*/) {
+                  for (const ProbeTask& task : *tasks) {
+                    if (!task.is_started) break;
+                    has_failed_read_ |= task.reads_batch && !task.is_present.has_value();
+                    if (task.is_damaged) handle_damage(task.key, task.staged);
+                    probes_.front().completion(task.is_present);
+                    probes_.pop_front();
+                  }
+                  if (!probes_.empty()) start_probe_job();
+                });
+}
+
+void BatchReader::handle_damage(const BatchKey& key,
+                                const std::optional<StagingArea::Location>& staged) {
+  if (staged) staging_.discard_damaged_batch(key, staged->segment_id);
+  report_loss_();
 }
 
 void BatchReader::read(const BatchKey& key, Completion completion) {
@@ -101,17 +152,11 @@ void BatchReader::read(const BatchKey& key, Completion completion) {
   submit_job(
       queue_,
       [key, staged, cached = cached_segment_](FileSystem& disk) {
-        const auto file =
-            staged ? open_existing_file(disk, get_staging_path(staged->segment_id)) : nullptr;
-        return file ? read_entry(*file, key.run, staged->entry)
-                    : read_published_batch(disk, key, *cached);
+        return read_stored_batch(disk, key, staged, *cached);
       },
       [=, this, completion = std::move(completion)](std::optional<ReadResult>& result, Time now) {
         has_failed_read_ |= !result;
-        if (result && result->damaged) {
-          if (staged) staging_.discard_damaged_batch(key, staged->segment_id);
-          report_loss_();
-        }
+        if (result && result->damaged) handle_damage(key, staged);
         completion(result ? std::optional<ByteView>(result->batch) : std::nullopt, now);
       });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "roles/storage/intake/staging_area.h"
 
 namespace talvik::storage {
@@ -25,14 +27,24 @@ class BatchReader {
   /// The argument is `std::nullopt` after a disk error.
   using ProbeCompletion = std::function<void(std::optional<bool>)>;
   /// Determines whether the node has the batch. Without `verifies`, an index may suffice.
+  /// The probes that arrive during a disk job share the next one.
   void probe_batch(const BatchKey& key, bool verifies, ProbeCompletion completion);
 
  private:
+  struct Probe {
+    BatchKey key;
+    bool verifies = false;
+    ProbeCompletion completion;
+  };
+  void start_probe_job();
+  void handle_damage(const BatchKey& key, const std::optional<StagingArea::Location>& staged);
+
   StagingArea& staging_;
   DiskQueue& queue_;
   std::function<void()> report_loss_;
   // Used only on the maintenance queue.
   std::shared_ptr<CachedSegment> cached_segment_ = std::make_shared<CachedSegment>();
+  std::deque<Probe> probes_;      // The first ones are in the running job, which exists if any do.
   bool has_failed_read_ = false;  ///< An index may then list a batch that cannot be read.
 };
 

@@ -9,9 +9,9 @@ void add_outcome(const BlockOutcome& outcome, uint16_t node, uint64_t sequence,
                  Placements& placements) {
   const auto [first, second] = outcome.storage_nodes;
   if (outcome.kept.empty() || (first != node && second != node)) return;
-  placements[{outcome.run, outcome.first_event, outcome.batch_id}] = {
-      first == node ? second : first, sequence, outcome.kept.front().index,
-      outcome.kept.back().index, static_cast<uint32_t>(outcome.kept.size())};
+  placements[outcome.get_batch_key()] = {first == node ? second : first, sequence,
+                                         outcome.kept.front().index, outcome.kept.back().index,
+                                         static_cast<uint32_t>(outcome.kept.size())};
 }
 
 void add_relocation(const Relocation& relocation, uint16_t node, uint64_t sequence,
@@ -39,8 +39,7 @@ void add_unavailable_batches(const LedgerSummary& ledger, const LedgerEntry& ent
   for (const LedgerRecord& record : entry.records) {
     for_each_batch(record, [&](const BlockOutcome& outcome) {
       const Placement placement = place(outcome.storage_nodes[0], outcome.storage_nodes[1]);
-      if (placement.other_holder)
-        placements[{outcome.run, outcome.first_event, outcome.batch_id}] = placement;
+      if (placement.other_holder) placements[outcome.get_batch_key()] = placement;
     });
     if (const auto* relocation = std::get_if<Relocation>(&record)) {
       for (const BatchKey& key : relocation->batches) {
@@ -168,7 +167,7 @@ uint64_t find_outcome_file(FileSystem& disk, const KnownLedger& ledger, const Ba
   for (uint64_t last = get_ledger_file_index(ledger.archived_sequence); first < last;) {
     const uint64_t middle = last - (last - first) / 2;
     const auto summary = parse_ledger_summary(read_ledger_file(disk, middle));
-    if (summary && summary->is_decided(key.run, {key.first_event, key.first_event + 1})) {
+    if (summary && summary->is_decided(key)) {
       last = middle - 1;
     } else {
       first = middle;
@@ -182,8 +181,9 @@ void add_event_ranges(FileSystem& disk, const KnownLedger& ledger, const std::se
                       Placements& placements) {
   const auto add_outcomes = [](const LedgerEntry& entry, Placements& found) {
     for (const LedgerRecord& record : entry.records) {
-      const auto* outcome = std::get_if<BlockOutcome>(&record);
-      if (outcome != nullptr) add_outcome(*outcome, outcome->storage_nodes[0], 0, found);
+      for_each_batch(record, [&](const BlockOutcome& outcome) {
+        add_outcome(outcome, outcome.storage_nodes[0], 0, found);
+      });
     }
   };
   Placements outcomes;

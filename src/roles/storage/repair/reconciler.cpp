@@ -88,10 +88,12 @@ std::vector<LostEvents> Reconciler::list_lost_events() const {
 void Reconciler::keep_unarchived_entry(const LedgerEntry& entry) {
   LedgerEntry kept{.previous = entry.previous};
   std::ranges::copy_if(entry.records, std::back_inserter(kept.records), [&](const auto& record) {
-    const auto* outcome = std::get_if<BlockOutcome>(&record);
-    return std::holds_alternative<Relocation>(record) || std::holds_alternative<RawBatch>(record) ||
-           (outcome != nullptr && !outcome->kept.empty() &&
-            std::ranges::count(outcome->storage_nodes, context_.index) > 0);
+    bool is_needed =
+        std::holds_alternative<Relocation>(record) || std::holds_alternative<RawBatch>(record);
+    for_each_batch(record, [&](const BlockOutcome& outcome) {
+      is_needed |= std::ranges::count(outcome.storage_nodes, context_.index) > 0;
+    });
+    return is_needed;
   });
   if (kept.records.empty()) return;
   unarchived_entries_.push_back(std::make_shared<const LedgerEntry>(std::move(kept)));

@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kSlowSyncTime = 100ms;
 constexpr Duration kMaxDiagnosisAge = 1s;
-// A working node reconnects, and a readout grants new credit, within this time after a stall, a
-// restart or a resync.
-constexpr Duration kCreditTimeout = 2s;
 
 // A saturated readout delays its credit too.
 BusyCause explain_hold(BusyCause cause, BusyCause bottleneck) {
@@ -23,16 +20,31 @@ BusyCause explain_hold(BusyCause cause, BusyCause bottleneck) {
 
 }  // namespace
 
-void BusyCauseFinder::begin_run(bool is_late, Time now) {
+void BusyCauseFinder::begin_run(bool is_late, const TriggerOutage& outage, Time now) {
   call_time_ = now;
   if (!is_late) return;
+  late_begin_time_ = now;
+  observed_outage_ = outage;
+  handle_stall(now);
+}
+
+// The record also ends while no manager confirms its dead time, so its end does not date a failure.
+std::vector<TimeInterval> BusyCauseFinder::find_unobserved_intervals(Duration run_time,
+                                                                     Time now) const {
+  if (!late_begin_time_) return {};
+  const Duration begin_time = run_time - (now - *late_begin_time_);
+  return {{0ns, begin_time - observed_outage_.start_age},
+          {begin_time - observed_outage_.end_age, begin_time}};
+}
+
+void BusyCauseFinder::handle_stall(Time now) {
   outage_cause_ = kTriggerId;
   stall_end_time_ = outage_end_time_ = now;
   awaits_readouts_ = true;
 }
 
 BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
-  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout) begin_run(true, now);
+  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout) handle_stall(now);
   // After a stall of this process, all other evidence is out of date.
   if (outage_cause_ == kTriggerId && now - outage_end_time_ < kStallTimeout) return kTriggerId;
   if (const std::optional<BusyCause> cause = find_outage(evidence, now)) {

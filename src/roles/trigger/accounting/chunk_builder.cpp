@@ -47,8 +47,7 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
   // The end of a long reading must show how long the device has missed a pause.
   if (!cause && chunk_.interval.paused_time == 0ns) flush_chunk();
   const TriggerInterval& open = chunk_.interval;
-  if (reading_.unlocated_time > kCommandTimeout && open.start_time < open.end_time)
-    close_chunk(false);
+  if (reading_.live_time > kCommandTimeout && open.start_time < open.end_time) close_chunk(false);
   const talvik_trigger_counters previous = std::exchange(counters_, counters);
   const Duration end_time(counters.time_ns);
   const Duration length = end_time - Duration(previous.time_ns);
@@ -62,11 +61,8 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
   const Duration start_time(previous.time_ns);
   const Duration resume_time =
       !pauses.empty() && pauses[0].start == start_time ? pauses[0].end : start_time;
-  reading_ = {{start_time, end_time},
-              sum_overlap(pauses, {start_time, end_time}),
-              length > kCommandTimeout
-                  ? measure_unlocated_time(previous, valid_records, length - inactive_time)
-                  : 0ns};
+  reading_ = {
+      {start_time, end_time}, sum_overlap(pauses, {start_time, end_time}), length - inactive_time};
   remainder_ = {.resume_time = resume_time,
                 .obeyed_pauses = pauses,
                 .inactive_intervals = find_inactive_intervals(previous, counters, valid_records,

@@ -64,18 +64,6 @@ std::vector<TimeInterval> find_obeyed_pauses(const talvik_trigger_counters& prev
   return pauses;
 }
 
-Duration measure_unlocated_time(const talvik_trigger_counters& previous,
-                                std::span<const talvik_trigger_record> records,
-                                Duration live_time) {
-  int64_t time_ns = previous.time_ns;
-  for (const talvik_trigger_record& record : records) {
-    const Duration gap(record.time_ns - time_ns);
-    time_ns = record.time_ns;
-    if (gap <= kCommandTimeout) live_time -= gap;
-  }
-  return std::max(live_time, 0ns);
-}
-
 std::vector<TimeInterval> find_inactive_intervals(const talvik_trigger_counters& previous,
                                                   const talvik_trigger_counters& counters,
                                                   std::span<const talvik_trigger_record> records,

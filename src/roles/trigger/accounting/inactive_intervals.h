@@ -19,11 +19,6 @@ std::vector<TimeInterval> find_obeyed_pauses(const talvik_trigger_counters& prev
                                              std::span<const talvik_trigger_record> records,
                                              Duration inactive_time, const PauseEvidence& evidence);
 
-/// Returns the part of `live_time` after the reading `previous` that does not fit between `records`
-/// that are at most kCommandTimeout apart. It may lie anywhere up to the next reading.
-Duration measure_unlocated_time(const talvik_trigger_counters& previous,
-                                std::span<const talvik_trigger_record> records, Duration live_time);
-
 /// Estimates where the `inactive_time` between the readings `previous` and `counters` lies.
 /// It fills `obeyed_pauses` first. The rest ends the reading if it fits after the last record, and
 /// otherwise fills the longest gaps between the records. `records` must ascend and lie between the

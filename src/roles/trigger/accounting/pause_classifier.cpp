@@ -11,9 +11,8 @@ namespace {
 // By which two statuses may differ on the time of one command.
 constexpr Duration kMaxClockJitter = 100us;
 
-/// Makes the last `duration` of the dead time paused time.
-void convert_dead_time(TriggerInterval& interval, Duration duration) {
-  interval.paused_time += duration;
+/// Removes the last `duration` of the dead time.
+void remove_dead_time(TriggerInterval& interval, Duration duration) {
   while (duration > 0ns) {
     Duration& last = interval.dead_times.back().duration;
     const Duration part = std::min(duration, last);
@@ -44,9 +43,19 @@ std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses, 
       break;
     update_ambiguous_time(pauses);
     classify_first_chunk(pauses, cause);
+    if (interval.first_event < interval.end_event) {
+      for (TimeInterval& unobserved : unobserved_intervals_)
+        unobserved.start = std::max(unobserved.start, recovery_end_);
+    }
     if (interval.start_time < std::max(unmeasured_end_, pauses.undated_end)) {
       const Duration dead_time = sum_dead_times(std::exchange(interval.dead_times, {}));
       add_dead_time(interval.dead_times, BusyCause::kUnmeasured, dead_time);
+    } else if (!has_unmeasured_time(interval)) {
+      const Duration unobserved_time =
+          std::min(sum_overlap(unobserved_intervals_, {interval.start_time, interval.end_time}),
+                   sum_dead_times(interval.dead_times));
+      remove_dead_time(interval, unobserved_time);
+      add_dead_time(interval.dead_times, BusyCause::kUnknown, unobserved_time);
     }
     if (!is_software_) add_uncounted_time(chunk);
     chunk.corrections.paused_vetoed_count = paused_vetoed_count_;
@@ -68,12 +77,13 @@ bool PauseClassifier::has_missed_command(Duration command_time) const {
   return false;
 }
 
-// A reading gives only the total of its live time. What no record locates may lie in a pause that
-// the device has missed, and then as much inactive time lies outside that pause.
+// A reading gives only the total of its live time. A record proves only one live instant, so all
+// of it may lie in a pause that the device has missed, with as much inactive time outside that
+// pause.
 void PauseClassifier::update_ambiguous_time(const RunPauses& pauses) {
-  const auto& [interval, obeyed_pause_time, unlocated_time] = waiting_.front().reading;
+  const auto& [interval, obeyed_pause_time, live_time] = waiting_.front().reading;
   if (waiting_.front().chunk.interval.start_time < unmeasured_end_) return;
-  ambiguous_time_ = std::min(unlocated_time, pauses.sum_idle_time(interval) - obeyed_pause_time);
+  ambiguous_time_ = std::min(live_time, pauses.sum_idle_time(interval) - obeyed_pause_time);
   if (ambiguous_time_ > kCommandTimeout) {
     unmeasured_end_ = interval.end;
   } else {
@@ -112,7 +122,8 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause ca
   ambiguous_time_ -= withheld_time;
   change -= withheld_time;
   if (change > 0ns) {
-    convert_dead_time(interval, change);
+    remove_dead_time(interval, change);
+    interval.paused_time += change;
     if (is_late || follows_late_chunk)
       exclude_vetoes(waiting_.front(), to_seconds(change) / to_seconds(dead_time));
   } else if (change < -kMaxClockJitter && !is_software_) {

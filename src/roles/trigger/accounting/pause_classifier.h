@@ -13,7 +13,7 @@ inline constexpr Duration kCommandTimeout = 250ms;
 struct ReadingSummary {
   TimeInterval interval;
   Duration obeyed_pause_time{};  ///< See find_obeyed_pauses.
-  Duration unlocated_time{};     ///< See measure_unlocated_time.
+  Duration live_time{};
 };
 
 /// A chunk as the device measured it: its time is paused only where the device was paused.
@@ -41,6 +41,12 @@ class PauseClassifier {
   void add_chunk(MeasuredChunk measured);
   /// Makes the dead time of the chunks that start before `time` unmeasured.
   void set_unmeasured_end(Duration time) { unmeasured_end_ = time; }
+  /// Makes the cause of the dead time in the disjoint `intervals` unknown, except from the next
+  /// event until `recovery_end`: a working predecessor would have recorded that event.
+  void set_unobserved_intervals(std::vector<TimeInterval> intervals, Duration recovery_end) {
+    unobserved_intervals_ = std::move(intervals);
+    recovery_end_ = recovery_end;
+  }
   /// Returns the next chunks that can be recorded. A late resume is charged to `cause`.
   std::vector<TriggerChunk> take_chunks(const RunPauses& pauses, BusyCause cause = {});
   const std::deque<MeasuredChunk>& get_waiting_chunks() const { return waiting_; }
@@ -56,6 +62,8 @@ class PauseClassifier {
   std::deque<MeasuredChunk> waiting_;
   size_t urgent_count_ = 0;  // The first ones of `waiting_`, which must not wait.
   std::optional<CounterCorrections> corrections_;  // Of the last added chunk.
+  std::vector<TimeInterval> unobserved_intervals_;
+  Duration recovery_end_{};
   Duration unmeasured_end_{};
   Duration ambiguous_time_{};  // So much dead time before `unmeasured_end_` must not become paused.
   uint64_t paused_vetoed_count_ = 0;

@@ -22,6 +22,7 @@ class DeviceDriver {
     bool is_paused = false;
     bool ends_run = false;
     CounterCorrections corrections;
+    Duration unmeasured_time{};  ///< The run's dead time with the cause BusyCause::kUnmeasured.
   };
 
   struct Conditions {
@@ -35,6 +36,7 @@ class DeviceDriver {
     bool is_start_time_measured = false;     ///< Then no earlier run clock is above `start_time`.
     bool is_storage_limited = false;         ///< Not the readouts' buffers have set `credit_limit`.
     bool is_source_hold = false;             ///< Any credit is only for a test trigger.
+    bool needs_final_count = false;          ///< The device is to be held, as for a resync.
   };
 
   virtual ~DeviceDriver() = default;

@@ -82,6 +82,7 @@ CountEvidence EvidenceCollector::combine_answers(int64_t min_stamp_ns, Time now)
     result.request_time =
         std::min(result.request_time, request ? std::optional(request->time) : std::nullopt);
     result.can_contradict |= evidence.receives_every_trigger && !evidence.is_full;
+    result.has_full_readout |= evidence.is_full;
   }
   return result;
 }

@@ -14,6 +14,7 @@ struct CountEvidence {
   std::optional<Time> request_time;
   /// A required readout gets a fragment of each trigger, and has room for more.
   bool can_contradict = false;
+  bool has_full_readout = false;  ///< Further fragments may wait in a required one's front end.
 };
 
 /// A reading of the hardware whose last event has no record.

@@ -29,13 +29,13 @@ constexpr Duration kMaxUncountedTime = 2h;
 class HardwareDriver final : public DeviceDriver {
  public:
   HardwareDriver(const TriggerSettings& settings, TriggerDevice& device,
-                 EvidenceCollector& evidence, const CounterCorrections& corrections, Origin origin,
-                 bool is_first_process, Time now)
+                 EvidenceCollector& evidence, const CounterCorrections& corrections,
+                 Duration unmeasured_time, Origin origin, bool is_first_process, Time now)
       : DeviceDriver(settings, device, std::move(origin), now),
         evidence_(evidence),
         phase_(is_first_process ? Phase::kStarting : Phase::kJoining),
         checker_(settings, get_recorded_counters(), !is_first_process, records_, reading_errors_,
-                 corrections),
+                 corrections, unmeasured_time),
         may_have_fired_(!is_first_process) {
     builder_.set_corrections(corrections);
   }
@@ -94,8 +94,13 @@ class HardwareDriver final : public DeviceDriver {
     if (!confirm_lost_run(result, now)) return;
     if (has_fired_ || has_run_started(conditions) || conditions.previous_clock)
       return interrupt_run(conditions, now);
+    // The run starts again only if it is certain that no filter has one of its events.
+    const std::optional<EventNumber> assigned_end = conditions.status.assigned_end;
+    filter_deadline_ = std::min(filter_deadline_, now + settings_.source_timeout);
+    if (!assigned_end && now < filter_deadline_) return;
+    if (!assigned_end || *assigned_end > get_next_event()) return interrupt_run(conditions, now);
     no_run_count_ = 0;
-    no_run_time_ = kNever;
+    no_run_time_ = filter_deadline_ = kNever;
     phase_ = Phase::kStarting;
   }
 
@@ -157,7 +162,7 @@ class HardwareDriver final : public DeviceDriver {
       kind = TALVIK_TRANSITION_RESYNC;
     } else if (conditions.status.state == RunState::kPaused) {
       kind = TALVIK_TRANSITION_PAUSE;
-    } else if (state.is_resync_requested || !hold_reason_.empty()) {
+    } else if (state.is_resync_requested || !hold_reason_.empty() || conditions.needs_final_count) {
       kind = TALVIK_TRANSITION_HOLD;
     }
     if (kind != mode_ &&
@@ -181,11 +186,14 @@ class HardwareDriver final : public DeviceDriver {
     talvik_trigger_counters counters{};
     const int result = read_counters(counters, now);
     if (result == TALVIK_OK) {
-      // Hardware that is busy while the buffers are less than half full is so by itself.
-      const bool has_capacity =
-          !conditions.is_storage_limited && !conditions.is_source_hold &&
-          credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
-          conditions.credit_limit > counters.next_event;
+      // Hardware that is busy while the buffers are less than half full is so by itself. The
+      // backlog of an outage does not count, because the buffers have grown for it.
+      const bool is_half_empty =
+          credit_ > conditions.status.released.count_unreleased_below(get_next_event());
+      if (is_half_empty) peak_credit_ = std::max(peak_credit_, credit_);
+      const bool has_capacity = !conditions.is_storage_limited && !conditions.is_source_hold &&
+                                (is_half_empty || (peak_credit_ && credit_ > *peak_credit_ / 2)) &&
+                                conditions.credit_limit > counters.next_event;
       BusyCause cause = conditions.busy_cause;
       const bool is_held =
           conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
@@ -194,8 +202,9 @@ class HardwareDriver final : public DeviceDriver {
       if (!is_held &&
           (!hold_reason_.empty() || (has_capacity && !is_resuming && cause != kTriggerId)))
         cause = BusyCause::kHardware;
-      needs_credit_ =
-          mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_ && !has_capacity;
+      // Each small gain of credit brings a moment of live time, which does not end the busy state.
+      needs_credit_ = mode_ == TALVIK_TRANSITION_RESUME && !has_capacity &&
+                      dead_reading_time_ > reading_time_ - kMaxPollDelay;
       checker_.add_reading(
           {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
     }
@@ -241,7 +250,7 @@ class HardwareDriver final : public DeviceDriver {
                   (was_paused_ && reading.mode != TALVIK_TRANSITION_RESUME);
     if (phase_ == Phase::kRunning && mode_ != 0 && reading.mode == mode_ &&
         reading.sequence == get_sequence()) {
-      confirm_mode(reading, now);
+      confirm_mode(conditions, reading, now);
     }
   }
 
@@ -253,16 +262,19 @@ class HardwareDriver final : public DeviceDriver {
   }
 
   // `reading` follows the acknowledgement of the present mode and of the limit that came with it.
-  void confirm_mode(const Reading& reading, Time now) {
+  void confirm_mode(const Conditions& conditions, const Reading& reading, Time now) {
     if (std::exchange(unmask_id_, requested_unmask_id_) != requested_unmask_id_) {
       unmask_event_ = reading.counters.next_event;
     }
     if (mode_ == TALVIK_TRANSITION_RESUME) return;
     if (mode_ == TALVIK_TRANSITION_STOP) {
-      if (!stop_time_) stop_time_ = now;
+      if (!stop_time_) {
+        stop_time_ = now;
+        final_count_time_ = reading.time + settings_.source_timeout;
+      }
       // Hardware whose other counters do not freeze must not keep the run open.
       if (reading.is_steady || now - std::max(*stop_time_, firing_time_) > kResponseTimeout)
-        return check_final_count(now);
+        return check_final_count(conditions, now);
     }
     if (reading.is_steady) {
       final_count_ = reading.counters.next_event;
@@ -274,13 +286,23 @@ class HardwareDriver final : public DeviceDriver {
   }
 
   // Without the last event's record, only the readouts can show that the counter has missed some.
-  void check_final_count(Time now) {
-    if (checker_.get_corrections().dispute) return await_fragments(now);
+  void check_final_count(const Conditions& conditions, Time now) {
+    if (checker_.get_corrections().dispute) return await_support(conditions, now);
     if (checker_.has_last_record()) return finish_run();
     const CountEvidence evidence = evidence_.check_start(event_count_, now);
     if (evidence.supported_end > event_count_) return await_fragments(now);
     if (evidence.request_time >= stop_time_ || now - *stop_time_ > settings_.source_timeout)
       finish_run();
+  }
+
+  // One source's fragments confirm a disputed counter, so the readings continue until none is due.
+  void await_support(const Conditions& conditions, Time now) {
+    const CountEvidence evidence = evidence_.check_start(event_count_, now);
+    const bool awaits_release =
+        evidence.has_full_readout && conditions.status.decided_below < event_count_;
+    final_count_time_ =
+        std::max(final_count_time_, (awaits_release ? now : firing_time_) + kDrainInterval);
+    if (has_record_ended_ || evidence.request_time >= final_count_time_) await_fragments(now);
   }
 
   // With every event decided, the credit cannot grow, so hardware that needs more waits forever.
@@ -289,6 +311,8 @@ class HardwareDriver final : public DeviceDriver {
     const int64_t live_time_ns = counters.time_ns - counters.dead_time_ns;
     const bool was_live = std::exchange(live_time_ns_, live_time_ns) != live_time_ns;
     if (was_live) live_reading_time_ = now;
+    if (std::exchange(dead_time_ns_, counters.dead_time_ns) != counters.dead_time_ns)
+      dead_reading_time_ = now;
     if (was_live || conditions.is_storage_limited || mode_ != TALVIK_TRANSITION_RESUME ||
         credit_.value_or(0) == 0 || conditions.status.decided_below < counters.next_event) {
       busy_start_time_.reset();
@@ -349,7 +373,8 @@ class HardwareDriver final : public DeviceDriver {
   void await_fragments(Time now) {
     if (has_record_ended_) return finish_run();
     phase_ = Phase::kCountingFragments;
-    final_count_time_ = next_count_time_ = now + settings_.source_timeout;
+    if (!stop_time_) final_count_time_ = std::min(filter_deadline_, now + settings_.source_timeout);
+    next_count_time_ = final_count_time_;
     // A readout's timeout for a missing fragment starts only once its event is counted.
     if (has_lost_run_) next_count_time_ = std::min(final_count_time_, now + kDrainInterval);
   }
@@ -376,20 +401,21 @@ class HardwareDriver final : public DeviceDriver {
     if (!tail) return;
     last_stamp_ns_ = tail->agreed.stamp_ns;
     counters.next_event = tail->agreed.end_event;
+    // A front end with flow control delivers the rest only once the counted events are released.
+    const bool awaits_release = tail->has_full_readout && !has_outcomes_;
     if (counters.next_event > previous_end) {
       counters.time_ns = std::max(start_ns, *last_stamp_ns_);
-    } else if (const EventNumber end = std::max(tail->known_end, conditions.control.issued_end);
-               end > previous_end) {
+    } else if (const EventNumber end = std::max({tail->known_end, conditions.control.issued_end,
+                                                 conditions.status.assigned_end.value_or(0)});
+               end > previous_end && !awaits_release) {
       // Without the stamps of these events, no fragment shows that it is of a later trigger.
       counters.next_event = end;
       last_stamp_ns_ = INT64_MAX;
     }
     const bool has_progress = counters.next_event > previous_end;
-    // A front end with flow control delivers the rest only once these events are released.
-    const bool had_outcomes =
-        std::exchange(has_outcomes_, conditions.status.decided_below >= counters.next_event);
+    has_outcomes_ = conditions.status.decided_below >= counters.next_event;
     const bool is_early = next_count_time_ < final_count_time_;
-    is_draining_ = has_progress || is_early || (tail->has_full_readout && !had_outcomes);
+    is_draining_ = has_progress || is_early || awaits_release;
     // The hardware's dead time and luminosity blocks in that interval are lost.
     const Duration length(counters.time_ns - start_ns);
     builder_.add_uncertainty({length, counters.next_event - recorded_end,
@@ -416,6 +442,7 @@ class HardwareDriver final : public DeviceDriver {
   bool may_have_fired_;               // A START with credit may have reached the hardware.
   std::optional<Time> unfired_time_;  // No trigger had fired by then.
   bool has_fired_ = false;            // A readout has shown it, before any reading.
+  Time filter_deadline_ = kNever;     // Of the wait for ManagerStatus::assigned_end.
   bool has_lost_run_ = false;
   Duration loss_time_{};   // The run time at which this process saw that, or of an earlier stop.
   Time next_count_time_;   // Of the fragments, in kCountingFragments.
@@ -423,6 +450,7 @@ class HardwareDriver final : public DeviceDriver {
   std::optional<int64_t> last_stamp_ns_;  // Each uncounted trigger has a later one.
   bool has_outcomes_ = false;             // Every event had one at the last count of the fragments.
   std::string hold_reason_;
+  std::optional<uint64_t> peak_credit_;
   int no_run_count_ = 0;
   Time no_run_time_ = kNever;  // Of the last such result, until a later reading is accepted.
   uint64_t requested_unmask_id_ = 0;
@@ -430,6 +458,8 @@ class HardwareDriver final : public DeviceDriver {
   Time firing_time_;  // At which `event_count_` last changed.
   std::optional<Time> stop_time_;
   int64_t live_time_ns_ = 0;
+  int64_t dead_time_ns_ = builder_.get_counters().dead_time_ns;
+  std::optional<Time> dead_reading_time_;  // Of the last accepted reading with dead time.
   std::optional<Time> busy_start_time_;
   bool has_sent_start_ = false;
   bool is_stopping_ = false;
@@ -454,7 +484,8 @@ std::unique_ptr<DeviceDriver> create_hardware_driver(const TriggerSettings& sett
                                                      DeviceDriver::Origin origin,
                                                      bool is_first_process, Time now) {
   const CounterCorrections corrections = origin.corrections;
-  return std::make_unique<HardwareDriver>(settings, device, evidence, corrections,
+  const Duration unmeasured_time = origin.unmeasured_time;
+  return std::make_unique<HardwareDriver>(settings, device, evidence, corrections, unmeasured_time,
                                           std::move(origin), is_first_process, now);
 }
 

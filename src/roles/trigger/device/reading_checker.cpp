@@ -47,12 +47,13 @@ int64_t subtract_wrapping(int64_t left, int64_t right) {
 ReadingChecker::ReadingChecker(const TriggerSettings& settings,
                                const talvik_trigger_counters& counters, bool is_joining,
                                RecordQueue& records, ReadingErrors& errors,
-                               const CounterCorrections& corrections)
+                               const CounterCorrections& corrections, Duration unmeasured_time)
     : settings_(settings),
       records_(records),
       errors_(errors),
       accepted_(counters),
       offsets_(corrections),
+      measured_dead_time_ns_(counters.dead_time_ns - unmeasured_time.count()),
       is_limit_known_(!is_joining),
       supported_time_ns_(subtract_wrapping(counters.time_ns, corrections.time_ns)),
       is_expectation_current_(!is_joining),
@@ -300,6 +301,15 @@ bool ReadingChecker::has_unsupported_time() const {
   return Duration(counters.dead_time_ns - accepted_.dead_time_ns) > kMaxUnconfirmedGain;
 }
 
+// The number of a new block is supported by a start that follows the last one by the known length.
+bool ReadingChecker::has_unexpected_block(const talvik_trigger_counters& counters) const {
+  return counters.luminosity_block != accepted_.luminosity_block &&
+         (counters.luminosity_block != accepted_.luminosity_block + 1 ||
+          counters.luminosity_block_start_ns > counters.time_ns ||
+          counters.luminosity_block_start_ns !=
+              accepted_.luminosity_block_start_ns + block_length_.count());
+}
+
 // False if the next reading is enough to confirm the first pending one. No second value bounds the
 // vetoes closely enough to show a flipped low bit.
 bool ReadingChecker::needs_confirmation() const {
@@ -308,8 +318,8 @@ bool ReadingChecker::needs_confirmation() const {
   return (reading.mode != 0 && reading.mode != TALVIK_TRANSITION_RESUME) || !expected_run_time_ ||
          records_.find_recorded_end(accepted_.next_event, counters.time_ns) < counters.next_event ||
          Duration(counters.time_ns) > *get_expected_run_time(reading.time) + kConfirmationTime ||
-         counters.luminosity_block != accepted_.luminosity_block ||
-         counters.vetoed_count != accepted_.vetoed_count || has_unsupported_time();
+         has_unexpected_block(counters) || counters.vetoed_count != accepted_.vetoed_count ||
+         has_unsupported_time();
 }
 
 // Without an outage, events that lack their records may be a jump of the counter. The next record
@@ -357,10 +367,15 @@ void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
       overrun_fault_ = "it fired beyond its limit: " + defect.description;
       overrun_time_ = now;
       break;
-    case CounterDefect::kDeadTime:
-      count_as_dead(counters, is_dead_time_overestimated() ? Duration(counters.dead_time_ns)
-                                                           : Duration::max());
+    case CounterDefect::kDeadTime: {
+      // A counter below the measured dead time has restarted, so all of its value is new.
+      const int64_t recorded_ns =
+          counters.dead_time_ns >= measured_dead_time_ns_ ? measured_dead_time_ns_ : 0;
+      count_as_dead(counters, is_dead_time_overestimated()
+                                  ? Duration(counters.dead_time_ns - recorded_ns)
+                                  : Duration::max());
       break;
+    }
     case CounterDefect::kVetoCount:
       correct_vetoes(counters);
       break;

@@ -38,11 +38,11 @@ struct Reading {
 class ReadingChecker {
  public:
   /// `counters` are the last true ones, and include `corrections`. If `is_joining`, an earlier
-  /// process has written a limit that this one does not know. The references must outlive the
-  /// checker.
+  /// process has written a limit that this one does not know. The hardware may not have counted
+  /// `unmeasured_time` of the dead time in `counters`. The references must outlive the checker.
   ReadingChecker(const TriggerSettings& settings, const talvik_trigger_counters& counters,
                  bool is_joining, RecordQueue& records, ReadingErrors& errors,
-                 const CounterCorrections& corrections = {});
+                 const CounterCorrections& corrections = {}, Duration unmeasured_time = {});
 
   /// Notes that the hardware's clock may have reached `run_time`. Has no effect once a reading has
   /// been accepted.
@@ -84,6 +84,7 @@ class ReadingChecker {
   bool has_lasted(Duration duration, size_t reading_count) const;
   bool is_confirmed() const;
   bool has_unsupported_time() const;
+  bool has_unexpected_block(const talvik_trigger_counters& counters) const;
   bool needs_confirmation() const;
   bool awaits_next_record() const;
   bool is_dead_time_overestimated() const;
@@ -105,7 +106,8 @@ class ReadingChecker {
   // The last of the pending readings that a contradiction has discarded, as it was read.
   std::optional<talvik_trigger_counters> discarded_;
   CounterCorrections offsets_;
-  double offered_rate_ = 0;  // The peak of the accepted readings, in Hz. It decays.
+  const int64_t measured_dead_time_ns_;  // That earlier processes have recorded.
+  double offered_rate_ = 0;              // The peak of the accepted readings, in Hz. It decays.
 
   bool is_limit_known_;
   EventNumber inherited_count_ = 0;  // Under the limit of an earlier process, even if disputed.

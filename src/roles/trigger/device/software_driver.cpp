@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMaxPollDelay = 50ms;
 // The run clock follows that of another node if it lags by more than this.
 constexpr Duration kMaxClockLag = 100ms;
+// A recorded clock offset that is further from the other nodes' clocks is of another boot.
+constexpr Duration kMaxSampleDelay = 1min;
 // A restarted trigger waits this long for the readouts, whose run clock may beat the manager's.
 constexpr Duration kClockQueryTimeout = 1s;
 constexpr Duration kStartPollInterval = 1ms;
@@ -93,15 +95,34 @@ class SoftwareDriver final : public DeviceDriver {
     causes_[end_time] = cause;
   }
 
+  // Other nodes' clocks, which are only lower bounds, have set the run clock to `run_time`. At
+  // least one tick is vetoed, so that a luminosity block is marked also if the horizon lies beyond
+  // it.
+  void add_unmeasured_outage(Duration run_time) {
+    unmeasured_end_ = std::max(run_time, get_horizon() + settings_.tick);
+    add_outage(*unmeasured_end_, BusyCause::kUnmeasured);
+  }
+
   void start_clock(const Conditions& conditions, Time now) {
     const bool has_started = has_run_started(conditions);
-    const Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
-                                       get_horizon() - settings_.lookahead);
-    add_outage(run_time,
-               conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause);
-    builder_.add_lost_events(conditions.control.issued_end, run_time);
     // A clock that resumed at the end of the record would understate every later commit time.
-    if (has_started && !conditions.previous_clock && !conditions.is_start_time_measured) {
+    const bool is_interrupted =
+        has_started && !conditions.previous_clock && !conditions.is_start_time_measured;
+    Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
+                                 get_horizon() - settings_.lookahead);
+    if (!is_interrupted) {
+      const std::optional<Duration> recorded_time = find_recorded_time(run_time, now);
+      run_time = recorded_time.value_or(run_time);
+      if (has_started && !recorded_time) {
+        add_unmeasured_outage(run_time);
+      } else {
+        record_clock_offset(run_time, now);
+        add_outage(run_time,
+                   conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause);
+      }
+    }
+    builder_.add_lost_events(conditions.control.issued_end, run_time);
+    if (is_interrupted) {
       if (!has_record_ended_) {
         spdlog::warn("run={} was interrupted: no node kept its clock", conditions.status.run);
       }
@@ -112,13 +133,33 @@ class SoftwareDriver final : public DeviceDriver {
     if (has_record_ended_) finish_run();
   }
 
+  // Returns `run_time` minus the host's clock, modulo 2^64. That clock is the monotonic one, but
+  // begins at a random value in each boot. See journal/generator-restarts.md.
+  uint64_t compute_clock_offset(Duration run_time, Time now) const {
+    return static_cast<uint64_t>((run_time - now.time_since_epoch()).count()) - settings_.boot_id;
+  }
+
+  // Returns the recorded run clock, of which `run_time` is an estimate. Unset if the record is of
+  // another boot or host.
+  std::optional<Duration> find_recorded_time(Duration run_time, Time now) const {
+    const Duration delay(static_cast<int64_t>(static_cast<uint64_t>(corrections_.time_ns) -
+                                              compute_clock_offset(run_time, now)));
+    if (delay <= -kMaxSampleDelay || delay >= kMaxSampleDelay) return std::nullopt;
+    return run_time + delay;
+  }
+
+  void record_clock_offset(Duration run_time, Time now) {
+    corrections_.time_ns = static_cast<int64_t>(compute_clock_offset(run_time, now));
+    builder_.set_corrections(corrections_);
+  }
+
   // All samples from which the clock has started may have been delayed.
   void follow_previous_clock(const Conditions& conditions, Time now) {
     const Duration max_lag = kMaxClockLag + 4 * get_max_drift(now - creation_time_);
     const Duration previous_clock = conditions.previous_clock.value_or(0ns);
     if (previous_clock <= *get_run_time(now) + max_lag) return;
     clock_.add_sample(previous_clock, now);
-    add_outage(previous_clock, kTriggerId);
+    add_unmeasured_outage(previous_clock);
   }
 
   void schedule_triggers(const Conditions& conditions, const RunPauses& pauses, Time now) {
@@ -129,6 +170,11 @@ class SoftwareDriver final : public DeviceDriver {
     end_time = std::min(end_time, pauses.stop_time);
     if (state == RunState::kRunning && !was_paused_) veto_growing_lag(*get_run_time(now));
     while (get_horizon() < end_time && schedule_segment(conditions, pauses.pauses, end_time, now)) {
+    }
+    // A successor takes a recorded offset as proof that one clock has measured all later time.
+    if (unmeasured_end_ && get_horizon() >= *unmeasured_end_) {
+      unmeasured_end_.reset();
+      record_clock_offset(*get_run_time(now), now);
     }
     was_paused_ = state == RunState::kPaused;
     if (state >= RunState::kDraining || get_horizon() >= pauses.stop_time) finish_run();
@@ -148,7 +194,7 @@ class SoftwareDriver final : public DeviceDriver {
                         Duration end_time, Time now) {
     const Duration run_time = *get_run_time(now);
     const Duration start_time = get_horizon();
-    uint32_t mode = conditions.control.state.is_resync_requested
+    uint32_t mode = conditions.control.state.is_resync_requested || conditions.needs_final_count
                         ? uint32_t{TALVIK_TRANSITION_HOLD}
                         : uint32_t{TALVIK_TRANSITION_RESUME};
     const auto pause = std::ranges::find_if(
@@ -211,7 +257,8 @@ class SoftwareDriver final : public DeviceDriver {
   }
 
   Time creation_time_;
-  std::optional<Time> stall_end_time_;  // Set until a status confirms the time before it.
+  std::optional<Time> stall_end_time_;      // Set until a status confirms the time before it.
+  std::optional<Duration> unmeasured_end_;  // Set until the horizon has passed it.
   Duration highest_horizon_{};
   Duration lag_{};         // Of the horizon behind the run clock, at the start of the last poll.
   Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.

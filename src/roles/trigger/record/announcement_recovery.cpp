@@ -68,14 +68,14 @@ bool AnnouncementRecovery::add_announcement(const TriggerBatch& batch) {
 }
 
 // Stamps must rise, and the earlier ones may be released. So each gets the latest possible one.
+// An event below a decided one has fired, and a copy of its record stays valid, so it gets none.
 void AnnouncementRecovery::substitute_stamps(const TriggerSpan& lost,
                                              const ReleaseState& released) {
   Duration time = lost.last_time;
   for (EventNumber event = lost.events.end;
-       event-- > std::max(lost.events.first, first_substitute_);) {
+       event-- > std::max({lost.events.first, first_substitute_, released.below});) {
     time = std::max(time - 1ns, 0ns);
-    if (!released.contains({event, event + 1}))
-      time = announcements_.try_emplace(event, Announcement{time}).first->second.time;
+    time = announcements_.try_emplace(event, Announcement{time}).first->second.time;
   }
 }
 

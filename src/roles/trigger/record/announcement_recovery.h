@@ -40,7 +40,7 @@ class AnnouncementRecovery {
   /// events no longer wait for those readouts.
   EventNumber accept_known_events(EventNumber first_requested_event, const ReleaseState& released);
   /// Call it once no further answer of a readout is awaited. From `first_substitute`
-  /// on, a trigger that none of them knows gets a new stamp.
+  /// on, a trigger that none of them knows gets a new stamp, unless a later event is decided.
   void finish_waiting(EventNumber first_substitute) {
     awaits_readouts_ = false;
     first_substitute_ = first_substitute;

@@ -20,6 +20,9 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
     }
     lost_records_.back().end = interval.end_event;
   }
+  // A chunk without a checksum is in no file: recover_record does not rewrite a closed one.
+  if (chunk.replaces_damage && chunk.checksum == 0)
+    unreadable_records_.push_back({interval.first_event, interval.end_event});
   TriggerProgress progress = blocks_.open;
   progress.interval.extend(interval);
   progress.uncertainty += chunk.uncertainty;
@@ -38,6 +41,7 @@ void SyncedRecord::adopt_progress(const TriggerProgress& committed) {
 
 void SyncedRecord::release_committed(const TriggerControl& control) {
   blocks_.release_below(control.pending_blocks.open.interval.luminosity_block);
+  unreadable_records_.clear();
   std::erase_if(lost_records_,
                 [&](EventInterval events) { return events.end <= control.state.lost_record_end; });
 }
@@ -45,6 +49,7 @@ void SyncedRecord::release_committed(const TriggerControl& control) {
 void SyncedRecord::fill_status(TriggerStatus& status) const {
   status.luminosity_block_count = get_open_block().luminosity_block;
   status.lost_records = lost_records_;
+  status.unreadable_records = unreadable_records_;
   std::copy_n(blocks_.closed.begin(), std::min(blocks_.closed.size(), kMaxReportedBlocks),
               std::back_inserter(status.progress));
   if (status.progress.size() < kMaxReportedBlocks) status.progress.push_back(blocks_.open);

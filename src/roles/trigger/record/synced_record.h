@@ -28,6 +28,7 @@ class SyncedRecord {
  private:
   PendingLuminosityBlocks blocks_;
   std::vector<EventInterval> lost_records_;
+  std::vector<EventInterval> unreadable_records_;
 };
 
 }  // namespace talvik

@@ -10,7 +10,7 @@ constexpr double kCriticalFaultFraction = 0.25;
 constexpr auto kSilenceCodes = std::to_array<std::string_view>(
     {"stall", "etcd_member_absent", "manager_unreachable", "trigger_unreachable",
      "readout_unreachable", "readout_lag", "masked_readout_down", "filter_unreachable",
-     "storage_unreachable", "aggregator_unreachable"});
+     "storage_unreachable"});
 
 /// The manager can neither confirm such an alarm yet, nor clear one of its predecessor.
 void replace_silence_alarms(AlarmList& alarms) {

@@ -1,4 +1,5 @@
-// Each file of this directory checks one part of the cluster. docs/operations.md lists every code.
+// Each file of this directory checks one part of the cluster. docs/guides/shift.md lists
+// every code.
 #pragma once
 
 #include <fmt/core.h>

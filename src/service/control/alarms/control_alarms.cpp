@@ -64,10 +64,6 @@ void check_managers(AlarmList& alarms) {
   alarms.add_group(Severity::kWarning, "standby_cut_off", Role::kManager, status.cut_off_standbys,
                    "lacking a node that the active manager hears: it might not continue a run",
                    "Restore its network. If its address has changed, reload every other host.");
-  alarms.add_group(Severity::kWarning, "aggregator_unreachable", Role::kAggregator,
-                   status.unreachable_aggregators,
-                   "not connected: its filters load the manager directly",
-                   "Restart it or restore its network.");
   if (alarms.activity.failover_count <= kMaxFailoversPerMinute) return;
   alarms.findings.push_back(
       {Severity::kWarning, "frequent_failover", std::nullopt,
@@ -86,8 +82,8 @@ void check_refusals(AlarmList& alarms) {
   for (const auto& [role, indices] : others) message += "; also " + format_all_nodes(role, indices);
   alarms.findings.push_back({alarms.get_outage_severity(), "node_refused", peers.front().node,
                              message,
-                             "Give every node the same build and cluster file, and each id one "
-                             "process; then restart it."});
+                             "Give the node a compatible build and the same cluster file, and each "
+                             "id one process; then restart it."});
   for (const RefusedPeer& peer : peers) alarms.findings.back().subjects.emplace_back(peer.node);
 }
 

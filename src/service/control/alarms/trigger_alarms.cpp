@@ -8,6 +8,12 @@ constexpr uint64_t kMinFreeBytes = 100'000'000;
 }  // namespace
 
 void check_trigger(AlarmList& alarms) {
+  if (const RunNumber run = alarms.status.playback_run; run != 0) {
+    alarms.findings.push_back(
+        {Severity::kWarning, "playback", std::nullopt,
+         fmt::format("The cluster plays run {} back, and does not read the detector", run),
+         "To take data, remove [playback] from the cluster file, and restart the nodes."});
+  }
   const auto add_alarm = [&](Severity severity, std::string_view code, std::string_view condition,
                              const char* advice) {
     alarms.add_group(severity, code, Role::kTrigger, {0}, condition, advice);

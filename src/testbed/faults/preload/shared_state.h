@@ -3,6 +3,8 @@
 
 #include <dlfcn.h>
 
+#include <atomic>
+
 #include "testbed/faults/process_fault_state.h"
 
 namespace talvik {
@@ -17,6 +19,9 @@ void sleep_nanoseconds(int64_t duration_ns);
 
 }  // namespace talvik
 
-/// Declares `original`, the definition of the function `name` that this library hides.
-#define TALVIK_FIND_ORIGINAL(name) \
-  static const auto original = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name))
+/// Declares `original`, the definition of the function `name` that this library hides. The static
+/// has no guard: a contended guard calls syscall(), which would recurse until the stack overflows.
+#define TALVIK_FIND_ORIGINAL(name)                                             \
+  static constinit std::atomic<void*> original_address = nullptr;              \
+  if (original_address == nullptr) original_address = dlsym(RTLD_NEXT, #name); \
+  const auto original = reinterpret_cast<decltype(&(name))>(original_address.load())

@@ -2,6 +2,7 @@
 // the CPU time that it has used, in the kernel too. Unlike a cgroup quota, this needs no privilege.
 #include <pthread.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <ctime>
@@ -13,6 +14,9 @@ namespace {
 
 constexpr int kTimerSignal = SIGURG;  // Unused by the nodes, and ignored by default.
 constexpr int64_t kTimerIntervalNs = 1'000'000;
+// A thread that runs in short bursts misses many ticks of the kernel. It sleeps for that CPU time
+// in parts, because one long sleep would be a pause and not a slower processor.
+constexpr int64_t kMaxAccountedTimeNs = 20'000'000;
 
 [[gnu::tls_model("initial-exec")]] thread_local int64_t accounted_cpu_time_ns = 0;
 
@@ -21,9 +25,10 @@ void sleep_for_used_cpu_time(int /*signal*/) {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   const int64_t cpu_time_ns = time.tv_sec * kNanosecondsPerSecond + time.tv_nsec;
-  const auto used_ns = static_cast<double>(cpu_time_ns - accounted_cpu_time_ns);
-  accounted_cpu_time_ns = cpu_time_ns;
-  sleep_nanoseconds(static_cast<int64_t>(used_ns * (1 / get_fault_state().speed - 1)));
+  const int64_t used_ns = std::min(cpu_time_ns - accounted_cpu_time_ns, kMaxAccountedTimeNs);
+  accounted_cpu_time_ns += used_ns;
+  sleep_nanoseconds(
+      static_cast<int64_t>(static_cast<double>(used_ns) * (1 / get_fault_state().speed - 1)));
   errno = saved_errno;
 }
 

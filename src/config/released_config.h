@@ -1,0 +1,13 @@
+// Converts the configurations that earlier builds have recorded.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace talvik {
+
+/// Returns `text` without the selectors of aggregators, and without the tables that selected only
+/// aggregators. Text that is not TOML is returned unchanged.
+std::string remove_aggregators(std::string_view text);
+
+}  // namespace talvik

@@ -1,0 +1,103 @@
+#include "node/readout_process.h"
+
+#include "base/log.h"
+#include "node/buffer_file.h"
+#include "node/source_watcher.h"
+#include "plugin/plugin_source.h"
+
+namespace talvik {
+namespace {
+
+std::vector<size_t> compute_offsets(const Config& config, const std::vector<NodeId>& nodes) {
+  std::vector<size_t> offsets{0};
+  for (const NodeId node : nodes) {
+    offsets.back() = round_up(offsets.back(), SharedMemory::kHugePageSize);
+    offsets.push_back(offsets.back() + ReadoutSettings(config, node.index).layout.get_size());
+  }
+  return offsets;
+}
+
+}  // namespace
+
+ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths& paths,
+                               EventLoop& loop, TcpTransport& transport, SourceWrapper wrap_source)
+    : loop_(loop),
+      nodes_(list_hosted_nodes(config, id)),
+      offsets_(compute_offsets(config, nodes_)),
+      memory_(open_buffer_file(offsets_.back()), SharedMemory::Access::kReadWrite) {
+  bool registers_memory = false;
+  for (const NodeId node : nodes_) {
+    auto& source = sources_.emplace_back(create_plugin_source(config, node.index));
+    if (wrap_source != nullptr) source = wrap_source(std::move(source), config, node.index);
+    registers_memory |= source->get_properties().registers_memory;
+  }
+  allocation_ = std::async(std::launch::async, [this, &config] {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const NodeConfig& node = config.nodes.at(nodes_[index]);
+      memory_.populate(node.buffer_size - node.reserve_size, offsets_[index]);
+    }
+  });
+  // Pages that a source has pinned could not become huge pages.
+  if (registers_memory) allocation_.get();
+  if (config.readout.zero_copy) transport.enable_zero_copy(memory_);
+  run_lock_ = paths.run_lock;
+  loop.set_coalescing_interval(config.readout.coalescing_interval);
+  loop.add_poller([this](Time) {
+    update_state();
+    return kNever;
+  });
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const NodeId node = nodes_[index];
+    TcpTransport& own = index == 0 ? transport : transports_.emplace_back(config, node, loop);
+    const ReadoutSettings settings(config, node.index);
+    readouts_.emplace_back(settings, own, *sources_[index],
+                           memory_.get_bytes().subspan(offsets_[index], settings.layout.get_size()),
+                           spare_memory_, index == 0 ? nullptr : &readouts_.back());
+    if (index > 0) own.attach(readouts_.back());
+  }
+}
+
+void ReadoutProcess::watch_sources() {
+  for (size_t index = 0; index < nodes_.size(); ++index)
+    watch_source(loop_, sources_[index]->get_properties().descriptor, readouts_[index]);
+  loop_.add_poller([this](Time now) {
+    const auto can_exit = [now](const Readout& readout) { return readout.can_exit(now); };
+    if (!std::ranges::all_of(readouts_, can_exit)) return kNever;
+    if (std::ranges::any_of(readouts_, &Readout::awaits_fragments))
+      spdlog::warn("this exit may miss fragments: no hold of the trigger was completed");
+    if (std::ranges::any_of(readouts_, &Readout::has_unsaved_raw_fragments))
+      spdlog::warn("this exit loses raw fragments: no manager has confirmed that they are saved");
+    loop_.stop();
+    return kNever;
+  });
+}
+
+void ReadoutProcess::request_exit(Time now) {
+  for (Readout& readout : readouts_) readout.request_exit(now);
+}
+
+void ReadoutProcess::set_members(const Config& members) {
+  for (TcpTransport& transport : transports_) transport.set_members(members);
+}
+
+bool ReadoutProcess::is_needed_by_run() const {
+  return std::ranges::any_of(readouts_, &Readout::is_needed_by_run);
+}
+
+// A run that holds its trigger for a source does not wait for the allocation. Otherwise the
+// readouts report only after it, so that the next run meets no page fault.
+void ReadoutProcess::update_state() {
+  if (allocation_.valid() &&
+      ((std::ranges::any_of(readouts_, &Readout::has_manager) && !is_needed_by_run()) ||
+       allocation_.wait_for(0s) == std::future_status::ready)) {
+    allocation_.get();
+  }
+  const bool is_needed = is_needed_by_run();
+  if (run_lock_ == nullptr || is_locked_ == is_needed) return;
+  // The lock of the process's previous program lasts until the state of the run is known.
+  if (!is_locked_ && !is_needed && !std::ranges::all_of(readouts_, &Readout::has_manager)) return;
+  is_locked_ = is_needed;
+  run_lock_->set_mode(is_needed ? FileLock::Mode::kShared : FileLock::Mode::kUnlocked);
+}
+
+}  // namespace talvik

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "base/file_lock.h"
+#include "node/run_node.h"
+#include "node/spare_memory.h"
+#include "roles/readout/readout.h"
+#include "transport/tcp_transport.h"
+
+namespace talvik {
+
+/// The readouts of the sources of one process, on one event loop. Each has its own plug-in
+/// instance, part of the memory, and connections to the trigger and the managers.
+class ReadoutProcess {
+ public:
+  /// `transport` is that of the first source, `id`. The references must outlive the process.
+  ReadoutProcess(const Config& config, NodeId id, const NodePaths& paths, EventLoop& loop,
+                 TcpTransport& transport, SourceWrapper wrap_source);
+
+  /// Attach it to `transport` last, because that also sends the other readouts' responses.
+  Node& get_first_readout() { return readouts_.front(); }
+  /// Call it after that.
+  void watch_sources();
+  /// Stops the loop once that misses no fragment; see Readout::request_exit.
+  void request_exit(Time now);
+  /// See TcpTransport::set_members.
+  void set_members(const Config& members);
+
+ private:
+  bool is_needed_by_run() const;
+  void update_state();
+
+  EventLoop& loop_;
+  std::vector<NodeId> nodes_;
+  std::vector<size_t> offsets_;  // Of each buffer in `memory_`, and of its end.
+  SharedMemory memory_;          // A source may write to it until the source is destroyed.
+  std::vector<std::unique_ptr<FragmentSource>> sources_;
+  std::future<void> allocation_;
+  SpareMemory spare_memory_;
+  std::deque<TcpTransport> transports_;  // From the second source on.
+  std::deque<Readout> readouts_;
+  FileLock* run_lock_ = nullptr;
+  std::optional<bool> is_locked_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,36 @@
+// The interface of libtalvik_xrootd.so. Only a transfer to a URL loads that module, so that the
+// nodes do not load the XRootD client.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+
+namespace talvik {
+
+/// A directory on a server. Each `path` is relative to it. The methods are thread-safe, and throw
+/// std::runtime_error if the server fails, refuses or does not answer.
+class FileServer {
+ public:
+  /// Returns the next bytes of a file, or none at its end.
+  using ChunkSource = std::function<std::span<const uint8_t>()>;
+
+  virtual ~FileServer() = default;
+
+  virtual bool has_file(const std::string& path) const = 0;
+  /// Returns up to the first 4 KiB, or `std::nullopt` if the file does not exist.
+  virtual std::optional<std::string> read_text(const std::string& path) const = 0;
+  /// Creates, syncs and closes the file, and creates its directories. Returns false if it exists.
+  virtual bool create_file(const std::string& path, const ChunkSource& read_chunk) const = 0;
+  virtual void rename_file(const std::string& path, const std::string& new_path) const = 0;
+  virtual void remove_file(const std::string& path) const = 0;
+  /// Asks the server for the checksum of its file.
+  virtual uint32_t query_adler32(const std::string& path) const = 0;
+};
+
+}  // namespace talvik
+
+/// The caller owns the result. Returns null if `url` is malformed.
+extern "C" talvik::FileServer* talvik_open_file_server(const char* url);

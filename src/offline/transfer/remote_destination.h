@@ -1,0 +1,55 @@
+// A destination on an XRootD server. It gets the verified files of a directory
+// (docs/reference/transfer.md).
+#pragma once
+
+#include "offline/transfer/destination.h"
+#include "offline/transfer/file_server.h"
+
+namespace talvik {
+
+/// True if `text` has the scheme root or roots.
+bool is_remote_url(std::string_view text);
+
+/// Thread-safe. The functions throw std::runtime_error if the server fails or does not answer.
+class RemoteDestination {
+ public:
+  /// Gives `url` an identity unless it has one, and permits pruning to it.
+  static RemoteDestination format(const std::string& url);
+  /// Applies the rules of open_destinations.
+  static RemoteDestination open(const std::string& url, const TransferOptions& options,
+                                const DestinationTable& recorded);
+
+  const std::string& get_url() const { return url_; }
+  DestinationId get_id() const { return id_; }
+  Command create_add_command() const;
+
+  /// Throws InputError if another cluster has claimed the run of `directory` here.
+  void claim_run(const ClaimedDirectory& directory) const;
+  /// Throws unless the identity and that claim are still there.
+  void check_claim(const ClaimedDirectory& directory) const;
+  bool is_complete(const ClaimedDirectory& directory) const;
+  /// Uploads each file of the block that the server lacks, and compares its checksum of all. For a
+  /// stream file that has left `directory`, it takes the manifest's checksum.
+  void mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
+  /// Does that for the run's other files, and for each block whose manifest the server lacks.
+  void mirror_records(const ClaimedDirectory& directory) const;
+
+ private:
+  /// Throws InputError if `url` is malformed.
+  explicit RemoteDestination(const std::string& url);
+
+  /// Returns the contents of `path`, which are `text` unless it existed.
+  std::string claim_file(const std::string& path, std::string_view text) const;
+  std::optional<DestinationId> read_id() const;
+  void create_id();
+  void check_identity(DestinationId expected_id, const char* advice) const;
+  /// With `crc32c`, it throws if the local file `path` has another checksum.
+  void mirror_file(const ClaimedDirectory& directory, const std::filesystem::path& path,
+                   std::optional<uint32_t> crc32c = std::nullopt) const;
+
+  std::string url_;
+  std::shared_ptr<const FileServer> server_;
+  DestinationId id_ = 0;
+};
+
+}  // namespace talvik

@@ -1,1 +1,0 @@
-talvik_add_library(aggregator talvik_wire)

@@ -1,5 +1,0 @@
-add_library(talvik_relay_test_objects OBJECT relay_model.cpp relay_test.cpp)
-target_link_libraries(talvik_relay_test_objects PUBLIC talvik_aggregator GTest::gtest_main)
-add_executable(talvik_relay_tests)
-target_link_libraries(talvik_relay_tests PRIVATE talvik_relay_test_objects)
-add_test(NAME relay_races COMMAND talvik_relay_tests)

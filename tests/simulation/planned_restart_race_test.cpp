@@ -1,0 +1,241 @@
+// `talvik ctl restart`. The simulator has no etcd members.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "config/syntax/node_list.h"
+#include "format/time_accounting.h"
+#include "simulation/hardware_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Duration kRestartTimeout = 60s;
+
+class PlannedRestart : public HardwareFixture {
+ protected:
+  void start_hardware(const std::vector<std::string>& overrides = {}) {
+    HardwareFixture::start_hardware(overrides);
+    cluster->on_planned_restart = [this](NodeId node) {
+      if (steps.empty() || simulator.get_time() > restart_time + 50ms) steps.emplace_back();
+      restart_time = simulator.get_time();
+      steps.back().insert(std::ranges::lower_bound(steps.back(), node), node);
+    };
+    wait_for("all nodes are connected", [&] {
+      const std::vector<BuildReport> builds = get_status().builds;
+      return !builds.empty() && builds[0].nodes == format_node_selectors(list_processes());
+    });
+  }
+
+  std::vector<NodeId> list_processes() {
+    return list_process_nodes(cluster->get_config(), cluster->get_nodes());
+  }
+
+  void begin_restart(std::vector<NodeId> nodes) {
+    execute_command(*cluster, {.kind = Command::kRestart, .nodes = std::move(nodes)});
+  }
+
+  /// Returns the last record of the restart.
+  NodeRestart finish_restart(Duration timeout = kRestartTimeout) {
+    NodeRestart restart;
+    wait_until(
+        *cluster, "the restart ends",
+        [&, index = size_t{0}]() mutable {
+          for (; index < entries.size(); ++index) {
+            for (const LedgerRecord& record : entries[index].records) {
+              if (const auto* latest = std::get_if<NodeRestart>(&record)) restart = *latest;
+            }
+          }
+          return restart.id != 0 && !restart.is_in_progress();
+        },
+        timeout);
+    return restart;
+  }
+
+  void expect_success() {
+    const NodeRestart restart = finish_restart();
+    EXPECT_EQ(restart.error, "");
+    EXPECT_THAT(restart.remaining_nodes, testing::IsEmpty());
+    wait_for_events(100);
+    EXPECT_EQ(get_status().counts.incomplete, 0);
+  }
+
+  std::vector<std::string> list_steps() const {
+    std::vector<std::string> names(steps.size());
+    std::ranges::transform(steps, names.begin(), format_node_selectors);
+    return names;
+  }
+
+  std::vector<std::vector<NodeId>> steps;  // The nodes that have restarted together.
+  Duration restart_time{};
+};
+
+TEST_P(PlannedRestart, RestartEachNodeOnceWithoutIncompleteEvents) {
+  start_hardware();
+  const NodeId leader = cluster->get_leader();
+  const NodeId standby{Role::kManager, static_cast<uint16_t>(1 - leader.index)};
+  begin_restart(list_processes());
+  expect_success();
+  EXPECT_THAT(list_steps(),
+              ElementsAre("filter:0", "filter:1", "storage:0", "storage:1", "storage:2",
+                          format_node_id(standby), format_node_id(leader), "trigger:0", "readout:0",
+                          "readout:1-2"));
+  EXPECT_LT(sum_dead_times(get_status().dead_times), 600ms);
+  finish_test();
+}
+
+TEST_P(PlannedRestart, DrainFiltersAndStorageNodes) {
+  start_hardware();
+  std::map<NodeId, Duration> work_times;
+  cluster->on_send = [&](const Message& message) {
+    if (message.type == MessageType::kAssignment || message.type == MessageType::kBatchWrite)
+      work_times[message.receiver] = simulator.get_time();
+  };
+  cluster->on_planned_restart = [&](NodeId node) {
+    EXPECT_GT(simulator.get_time(), work_times[node] + 20ms) << "undrained node:";
+  };
+  begin_restart({kFilter0, {Role::kFilter, 1}, kStorage0, {Role::kStorage, 1}});
+  expect_success();
+  EXPECT_EQ(get_status().counts.reassigned, 0);
+  EXPECT_EQ(sum_dead_times(get_status().dead_times), 0ns);
+  finish_test();
+}
+
+TEST_P(PlannedRestart, RestartTheOnlyManagerAndFilterAndSharedReadoutProcesses) {
+  start_hardware({"cluster.managers=1", "cluster.filters=1", "cluster.storage_nodes=2",
+                  "cluster.readouts=4", "cluster.sources_per_process=2"});
+  begin_restart(list_processes());
+  expect_success();
+  EXPECT_THAT(list_steps(), ElementsAre("filter:0", "storage:0", "storage:1", "manager:0",
+                                        "trigger:0", "readout:0", "readout:2"));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, RestartNoNodeTwiceAcrossFailovers) {
+  start_hardware();
+  std::vector<NodeId> nodes = list_processes();
+  std::erase_if(nodes, [](NodeId node) { return node.role == Role::kManager; });
+  std::vector<NodeId> restarted_nodes;
+  cluster->on_planned_restart = [&](NodeId node) {
+    restarted_nodes.push_back(node);
+    simulator.schedule(simulator.draw_duration(0ns, 500ms),
+                       [this] { restart_node(cluster->get_leader(), StopMode::kKill); });
+  };
+  begin_restart(nodes);
+  expect_success();
+  EXPECT_THAT(restarted_nodes, testing::UnorderedElementsAreArray(nodes));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, AcceptTheCommandOnceAnAbsentNodeHasReconnected) {
+  start_hardware();
+  cluster->stop_node(kFilter0, StopMode::kKill);
+  wait_for("the manager misses it", [&] { return !get_status().filters[0].connected; });
+  simulator.schedule(1s, [this] { cluster->start_node(kFilter0); });
+  begin_restart({kFilter0});
+  expect_success();
+  EXPECT_THAT(list_steps(), ElementsAre("filter:0"));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, RefuseTheRestartOfANodeThatIsAlreadyHung) {
+  start_hardware({"trigger.rate=20Hz"});
+  for (const NodeId node : {kFilter0, kStorage0, kReadout1, kTriggerId}) {
+    cluster->get_process(node).pause();
+    simulator.run_for(5s);
+    cluster->submit_command({.kind = Command::kRestart, .nodes = {node}});
+    simulator.run_for(4s);
+    EXPECT_FALSE(cluster->has_pending_commands());
+    EXPECT_EQ(get_status().restart.id, 0) << format_node_id(node);
+    cluster->get_process(node).resume();
+    wait_for_events(20);
+  }
+  finish_test();
+}
+
+TEST_P(PlannedRestart, SkipAHungNodeWithForce) {
+  start_hardware({"trigger.rate=20Hz"});
+  cluster->get_process(kReadout1).pause();
+  simulator.run_for(5s);
+  execute_command(*cluster,
+                  {.kind = Command::kRestart, .force = true, .nodes = {kFilter0, kReadout1}});
+  EXPECT_EQ(get_status().restart.remaining_nodes, "filter:0");
+  cluster->get_process(kReadout1).resume();
+  EXPECT_EQ(finish_restart().error, "");
+  EXPECT_THAT(list_steps(), ElementsAre("filter:0"));
+  finish_test();
+}
+
+// Expected failure: ActiveManager::is_hung omits managers, so the restart waits for the check.
+TEST_P(PlannedRestart, RefuseTheRestartOfAStandbyThatIsAlreadyHung) {
+  start_hardware({"trigger.rate=20Hz"});
+  const NodeId standby{Role::kManager, static_cast<uint16_t>(1 - cluster->get_leader().index)};
+  cluster->get_process(standby).pause();
+  simulator.run_for(5s);
+  cluster->submit_command({.kind = Command::kRestart, .nodes = {standby}});
+  simulator.run_for(10s);
+  const std::string wait_reason = get_status().restart.wait_reason;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_reason, ""), "the check of the installed program");
+  cluster->get_process(standby).resume();
+  expect_success();
+  finish_test();
+}
+
+TEST_P(PlannedRestart, RestartNothingIfOneProgramFailsItsCheck) {
+  start_hardware();
+  cluster->program_errors[kReadout1] = "it is too old";
+  begin_restart(list_processes());
+  const NodeRestart restart = finish_restart();
+  EXPECT_EQ(restart.error, "the installed program cannot run readout:1: it is too old");
+  EXPECT_EQ(restart.remaining_nodes, list_processes());
+  EXPECT_THAT(steps, testing::IsEmpty());
+  finish_test();
+}
+
+TEST_P(PlannedRestart, SpareTheOtherReadoutsIfTheTrialCrashes) {
+  start_hardware();
+  begin_restart({kReadout0, kReadout1, {Role::kReadout, 2}});
+  wait_for("the trial",
+           [&] { return get_status().restart.wait_reason.starts_with("complete events"); });
+  restart_node(kReadout0, StopMode::kKill);
+  EXPECT_EQ(finish_restart().error, "the new process has failed on readout:0");
+  EXPECT_THAT(list_steps(), ElementsAre("readout:0"));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, WaitUntilAnAbsentStorageNodeIsReplaced) {
+  start_hardware({"storage.timeout=2s"});
+  const NodeId absent_node{Role::kStorage, 1};
+  cluster->stop_node(absent_node, StopMode::kPowerLoss);
+  wait_for("the manager misses it", [&] { return !get_status().storage_nodes[1].connected; });
+  cluster->on_planned_restart = [&](NodeId) {
+    const ClusterStatus status = get_status();
+    EXPECT_FALSE(status.storage_nodes[1].up) << "early restart:";
+    EXPECT_TRUE(has_two_copies_of_all(status.storage_nodes[2], status.storage_change_sequence));
+  };
+  begin_restart({kStorage0});
+  expect_success();
+  cluster->start_node(absent_node);
+  finish_test();
+}
+
+TEST_P(PlannedRestart, TimeOutAndUndrainIfANodeHangs) {
+  start_hardware({"trigger.rate=20Hz", "selection.create_timeout=1s"});
+  begin_restart({kFilter0, {Role::kFilter, 1}});
+  wait_for("the drain",
+           [&] { return get_status().restart.wait_reason == "the drain of filter:0"; });
+  cluster->get_process(kFilter0).pause();
+  EXPECT_THAT(finish_restart(200s).error, HasSubstr("181 s for the new process of filter:0"));
+  cluster->get_process(kFilter0).resume();
+  cluster->stop_node({Role::kFilter, 1}, StopMode::kKill);
+  wait_for_events(10);
+  cluster->start_node({Role::kFilter, 1});
+  finish_test();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PlannedRestart, testing::Range<uint64_t>(0, 5));
+
+}  // namespace
+}  // namespace talvik::simulation
