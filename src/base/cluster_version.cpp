@@ -4,7 +4,7 @@
 
 namespace talvik {
 
-const uint16_t kNewestClusterVersion = 6;
+const uint16_t kNewestClusterVersion = 7;
 
 std::string describe_build(const Build& build) {
   return build.oldest_version == build.newest_version

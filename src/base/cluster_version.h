@@ -8,7 +8,7 @@ namespace talvik {
 
 /// The oldest version that this build can send and write: that of the previous release, unless the
 /// upgrade from it needs a full stop. It reads older stored data too.
-inline constexpr uint16_t kOldestClusterVersion = 6;
+inline constexpr uint16_t kOldestClusterVersion = 7;
 /// The version of this build's structs. Two nodes use it once both have it, and stored data from
 /// `talvik upgrade finalize` on.
 extern const uint16_t kNewestClusterVersion;

@@ -45,7 +45,7 @@ struct OverheadCount {
 
 /// Describes the outcomes that its manager has committed since its previous such record.
 struct EventTimings {
-  static constexpr uint16_t kFirstLedgerVersion = 6;
+  static constexpr uint16_t kFirstLedgerVersion = 7;
   static constexpr size_t kMaxLateEventCount = 1000;
   RunNumber run = 0;
   std::vector<OverheadCount> overheads;

@@ -92,7 +92,7 @@ struct LedgerState {
   /// Up to two versions of each block since the last committed one; sorted by block.
   std::vector<ConditionsRecord> conditions;
   std::vector<NodeDisk> node_disks;  ///< All, in the order of their records.
-  NodeRestart restart;               ///< The latest.
+  Since<7, NodeRestart> restart;     ///< The latest.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -179,7 +179,7 @@ struct LedgerState {
   void apply(const ConditionsRecord& record);
   void apply(const NodeDisk& disk) { node_disks.push_back(disk); }
   void apply(const VersionChange& change) { version = std::max(version, change.version); }
-  void apply(const NodeRestart& next) { restart = next; }
+  void apply(const NodeRestart& next) { restart.value = next; }
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }
 };
 

@@ -50,7 +50,7 @@ struct MenuStream {
   std::vector<SourceId> list_sources(uint16_t source_count) const;
   bool keeps_product(std::string_view product_name) const;
 
-  /// Bits of the byte after `name`. Before ledger version 6, there was only the first.
+  /// Bits of the byte after `name`. Before ledger version 7, there was only the first.
   enum Flag : uint8_t {
     kHasSources = 1,
     kHasProducts = 2,

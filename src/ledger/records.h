@@ -22,8 +22,9 @@ namespace talvik {
 
 /// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, version 3
 /// those from RejectedEvents on, version 4 those from TriggerProgress on, version 5 those from
-/// LedgerIdentity on, and version 6 those after EventRecovery. From 6 on it is the cluster version.
-/// A ledger is continued in this version, unless it has reached a later one.
+/// LedgerIdentity on, version 6 those after EventRecovery, and version 7 those from EventTimings
+/// on. From 7 on it is the cluster version. A ledger is continued in this version, unless it has
+/// reached a later one.
 inline constexpr uint16_t kLedgerVersion = kOldestClusterVersion;
 
 inline bool is_known_ledger_version(uint16_t version) {

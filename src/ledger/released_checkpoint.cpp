@@ -45,7 +45,7 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
   std::vector<NodeSettings> baselines;
   PendingEdit pending_edit;
   std::vector<NodeMounts> node_mounts;
-  Decoder decoder(checkpoint);
+  Decoder decoder(checkpoint, version);
   const auto read_since = [&](uint16_t first_version, auto&... fields) {
     return version < first_version || (decoder.read(fields) && ...);
   };

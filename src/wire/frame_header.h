@@ -7,7 +7,7 @@
 namespace talvik {
 
 /// Of the framing and the handshake, which agrees on the cluster version of all other messages.
-inline constexpr uint16_t kWireVersion = 6;
+inline constexpr uint16_t kWireVersion = 7;
 
 struct FrameHeader {
   uint32_t checksum = 0;  ///< CRC32C of the rest of this header, then the body.

@@ -98,43 +98,43 @@ def test_upgrade_roll_back_and_finalize_during_a_run(cluster, detector, program)
     cluster.up({**SETTINGS, **detector.start()})
     cluster.control("start", "--timeout", "180s")
     cluster.wait_for_events()
-    assert "no node has a later cluster version than 6" in finalize(cluster).stderr
+    assert "no node has a later cluster version than 7" in finalize(cluster).stderr
 
     replace_file(NEXT, program)
     restart(cluster, "filter:0", "storage:1")
-    wait_for_versions(cluster, {7: "filter:0 storage:1", 6: (
+    wait_for_versions(cluster, {8: "filter:0 storage:1", 7: (
         "trigger:0 readout:0-3 manager:0-2 filter:1 storage:0,2 etcd:0-2")})
     assert count_malformed_frames(cluster.wait_for_events()) == 0
-    assert "filter:1 storage:0,2 etcd:0-2 ends at cluster version 6" in finalize(
+    assert "filter:1 storage:0,2 etcd:0-2 ends at cluster version 7" in finalize(
         cluster, "--force").stderr
-    restart_all(cluster, program, NEXT, 7)
+    restart_all(cluster, program, NEXT, 8)
     assert "not finalized" in cluster.call("status", "--config", cluster.config_path).stdout
     # The new build writes the checkpoint of a run, which the old one must then read.
     stop_complete_run(cluster)
     cluster.control("start", "--timeout", "180s")
 
-    restart_all(cluster, program, CURRENT, 6)
-    restart_all(cluster, program, NEXT, 7)
+    restart_all(cluster, program, CURRENT, 7)
+    restart_all(cluster, program, NEXT, 8)
     assert finalize(cluster).returncode == 0
-    assert cluster.wait_for_events()["cluster_version"] == 7
+    assert cluster.wait_for_events()["cluster_version"] == 8
     assert not has_new_field(cluster)
 
     replace_file(CURRENT, program)
     node_ids = [cluster.find_node(node) for node in ("filter:0", "readout:0")]
     assert "a finalized upgrade has no rollback" in restart(cluster, "all", check=False).stderr
-    wait_for_versions(cluster, {7: ALL_NODES})
+    wait_for_versions(cluster, {8: ALL_NODES})
     assert not any(program.samefile(f"/proc/{process_id}/exe") for process_id in node_ids)
     # A node that crashes returns with the old build, and is refused by name.
     cluster.signal_node("filter:1", signal.SIGKILL)
     cluster.wait_for_status(lambda status: any(
         alarm["code"] == "node_refused" and alarm["node"] == "filter:1"
-        and "with cluster version 6, but" in alarm["message"] for alarm in status["alarms"]))
+        and "with cluster version 7, but" in alarm["message"] for alarm in status["alarms"]))
     for node in ("storage:0", "trigger"):
         wait_until(lambda: "install the newer build" in cluster.format(node, check=False).stderr)
 
     replace_file(NEXT, program)
     cluster.signal_node("filter:1", signal.SIGKILL)
-    wait_for_versions(cluster, {7: ALL_NODES})
+    wait_for_versions(cluster, {8: ALL_NODES})
     stop_complete_run(cluster)
     cluster.control("start", "--timeout", "180s")
     stop_complete_run(cluster)
@@ -146,10 +146,10 @@ def test_upgrade_roll_back_and_finalize_during_a_run(cluster, detector, program)
 def test_refuse_to_manage_a_new_cluster_of_the_next_release(cluster, program):
     replace_file(NEXT, program)
     cluster.up({"cluster.managers": 1})
-    assert cluster.get_status()["cluster_version"] == 7
+    assert cluster.get_status()["cluster_version"] == 8
     replace_file(CURRENT, program)
     cluster.signal_node("manager:0", signal.SIGKILL)
-    wait_until(lambda: "it has cluster version 7, and this build ends at version 6" in cluster.call(
+    wait_until(lambda: "it has cluster version 8, and this build ends at version 7" in cluster.call(
         "status", "--config", cluster.config_path, "--timeout", "1s", check=False).stderr)
 
 

@@ -20,12 +20,12 @@ function(replace_text anchor original replacement)
 endfunction()
 
 file(READ ${SOURCE_DIRECTORY}/base/cluster_version.cpp text)
-replace_text("kNewestClusterVersion" " = 6" " = 7")
+replace_text("kNewestClusterVersion" " = 7" " = 8")
 file(WRITE base/cluster_version.cpp "${text}")
 
 # Each report of a filter gains a field, which precedes the others in the encoding.
 file(READ ${SOURCE_DIRECTORY}/wire/filter_messages.h text)
-replace_text("struct ReportEnd" "TALVIK_FIELDS(" "Since<7, uint32_t> added{1}; TALVIK_FIELDS(added, ")
+replace_text("struct ReportEnd" "TALVIK_FIELDS(" "Since<8, uint32_t> added{1}; TALVIK_FIELDS(added, ")
 file(WRITE wire/filter_messages.h "${text}")
 
 # The pull messages are unchanged. They take datagrams and payloads through the conversion.
@@ -40,7 +40,7 @@ file(READ ${SOURCE_DIRECTORY}/ledger/ledger_state.cpp text)
 replace_text("" "Bytes encode_checkpoint" [[
 struct Checkpoint {
   LedgerState state;
-  Since<7, std::string> added{"a field of the next release"};
+  Since<8, std::string> added{"a field of the next release"};
   TALVIK_FIELDS(state, added)
 };
 Bytes encode_checkpoint]])

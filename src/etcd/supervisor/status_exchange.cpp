@@ -8,7 +8,7 @@ namespace talvik {
 namespace {
 
 constexpr const char* kGetStatusMethod = "/talvik.EtcdSupervisor/GetStatus";
-constexpr int kProtocolVersion = 3;
+constexpr int kProtocolVersion = 4;
 
 uint64_t compute_fingerprint(const EtcdSettings& settings) {
   const std::vector<std::string> addresses = list_member_addresses(settings, EtcdPort::kPeer);

@@ -31,12 +31,12 @@ std::string describe_wait(std::string_view subject, const std::vector<NodeId>& n
 }  // namespace
 
 bool RestartCoordinator::is_due(Time now) const {
-  return ledger_.restart.is_in_progress() && !step_.result && now >= poll_time_;
+  return ledger_.restart.value.is_in_progress() && !step_.result && now >= poll_time_;
 }
 
 void RestartCoordinator::advance(const ClusterStatus& status, Time now) {
   poll_time_ = now + kPollInterval;
-  const RestartView view{settings_, status, processes_, ledger_.restart, now};
+  const RestartView view{settings_, status, processes_, ledger_.restart.value, now};
   for (const NodeId node : view.restart.remaining_nodes) {
     const RestartReport& report = processes_.get_report(node);
     if (report.checked_id == view.restart.id && !report.check_error.empty()) {
@@ -145,11 +145,11 @@ void RestartCoordinator::enter_phase(Phase phase, Time now) {
 void RestartCoordinator::send_requests(std::span<const NodeId> nodes, RestartRequest::Action action,
                                        Time now) {
   for (const NodeId node : nodes)
-    processes_.send_request(node, {ledger_.restart.id, action, ledger_.version}, now);
+    processes_.send_request(node, {ledger_.restart.value.id, action, ledger_.version}, now);
 }
 
 void RestartCoordinator::finish_step() {
-  NodeRestart& next = step_.result.emplace(ledger_.restart);
+  NodeRestart& next = step_.result.emplace(ledger_.restart.value);
   std::erase_if(next.remaining_nodes,
                 [this](NodeId node) { return std::ranges::binary_search(step_.nodes, node); });
   next.has_trial_readout |= step_.nodes.front().role == Role::kReadout;
@@ -158,7 +158,7 @@ void RestartCoordinator::finish_step() {
 
 void RestartCoordinator::fail_restart(std::string error) {
   spdlog::error("the restart has failed: {}", error);
-  step_.result.emplace(ledger_.restart).error = std::move(error);
+  step_.result.emplace(ledger_.restart.value).error = std::move(error);
 }
 
 void RestartCoordinator::collect_records(std::vector<LedgerRecord>& records) const {
@@ -172,7 +172,7 @@ void RestartCoordinator::handle_commit(const LedgerEntry& entry, Time now) {
 }
 
 RestartProgress RestartCoordinator::get_progress() const {
-  const NodeRestart& restart = ledger_.restart;
+  const NodeRestart& restart = ledger_.restart.value;
   return {restart.id, format_node_selectors(restart.remaining_nodes),
           format_node_selectors(step_.nodes), restart.is_in_progress() ? step_.wait_reason : "",
           restart.error};

@@ -75,12 +75,12 @@ Translation translate_upgrade_command(const Command& command, const LedgerState&
                                       const ProcessDirectory& processes,
                                       const HangPredicate& is_hung, Time now) {
   if (command.kind == Command::kCancelRestart) {
-    if (!ledger.restart.is_in_progress()) return "no restart is in progress";
-    NodeRestart restart = ledger.restart;
+    if (!ledger.restart.value.is_in_progress()) return "no restart is in progress";
+    NodeRestart restart = ledger.restart.value;
     restart.error = "an operator has cancelled it";
     return Records{restart};
   }
-  if (ledger.restart.is_in_progress())
+  if (ledger.restart.value.is_in_progress())
     return "a restart is in progress; wait for it, or run `talvik ctl restart --cancel`";
   return command.kind == Command::kRestart
              ? translate_restart(command, ledger, processes, is_hung, now)
