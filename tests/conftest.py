@@ -1,16 +1,19 @@
-"""The fixtures of tests/cluster and tests/regressions."""
+"""The fixtures of the tests on real processes."""
 
 import os
-import shutil
 import subprocess
 
 import pytest
 
 from detector_support import build_directory, detector  # noqa: F401
+from failure_report import describe_cluster
 from harness import BINARY, Cluster
 from kernel_features import require_network_features
-from namespaces import mounts, network  # noqa: F401
+from namespaces import has_network_namespace, isolate_directory, mounts, network  # noqa: F401
 from transfer_support import format_destinations
+
+CLUSTERS = pytest.StashKey()
+HAS_FAILED = pytest.StashKey()
 
 
 class FeatureCheckedCluster(Cluster):
@@ -29,21 +32,37 @@ def pytest_xdist_auto_num_workers():
     return 2 + int(os.environ.get("TALVIK_TEST_CORES", len(os.sched_getaffinity(0)))) // 4
 
 
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    report = (yield).get_result()
+    if report.failed and call.when != "teardown":
+        item.stash[HAS_FAILED] = True
+        for cluster in item.stash.get(CLUSTERS, []):
+            report.sections.append((f"last status and logs of {cluster.directory}",
+                                    describe_cluster(cluster)))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """pytest's directory, on a file system of its own. Only a failed test keeps its files."""
+    with isolate_directory(tmp_path, lambda: HAS_FAILED in request.node.stash):
+        yield tmp_path
+
+
 @pytest.fixture
 def create_cluster(tmp_path, request):
     """Returns a factory of clusters. The test fails if one of them leaves a process behind."""
-    clusters = []
+    clusters = request.node.stash[CLUSTERS] = []
 
     def create():
         clusters.append(FeatureCheckedCluster(tmp_path / f"cluster-{len(clusters)}"))
+        if tmp_path.is_mount():
+            clusters[-1].ignored_alarms = ()
         return clusters[-1]
 
-    failure_count = request.session.testsfailed
     yield create
     leftovers = [command for cluster in clusters for command in cluster.close()]
     assert not leftovers
-    if request.session.testsfailed == failure_count:
-        shutil.rmtree(tmp_path)
 
 
 @pytest.fixture

@@ -33,7 +33,9 @@ def request_from_active_manager(cluster, path, command=None):
             {"Content-Type": "application/json", "Authorization": f"Bearer {token}"})
         try:
             with opener.open(request, timeout=30) as response:
-                return response.read().decode()
+                body = response.read().decode()
+                # A manager that is unconfirmed or no longer active answers `/metrics` too.
+                return None if "\ntalvik_manager_active 0" in body else body
         except urllib.error.HTTPError as error:
             assert error.code in (307, 502, 503), error.read()
     return wait_until(send_request)

@@ -12,6 +12,8 @@ import uuid
 from pathlib import Path
 
 from port_range import PortRange
+from process_state import (get_process_group, is_process_running, is_process_stopped,
+                           list_marked_processes, read_start_time)
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TALVIK_BINARY", REPOSITORY / "build/bin/talvik"))
@@ -36,22 +38,43 @@ DEFAULT_SETTINGS = {
 }
 
 
-def wait_until(predicate, timeout=TIMEOUT_SECONDS):
+def wait_until(predicate, timeout=TIMEOUT_SECONDS, interval=0.02):
     """Returns the first true result of `predicate`."""
     deadline = time.monotonic() + timeout
     while not (result := predicate()):
         assert time.monotonic() < deadline, f"{predicate} was false for {timeout} s"
-        time.sleep(0.02)
+        time.sleep(interval)
     return result
 
 
-def is_process_running(process_id):
-    """A process has released its ports and locks once only its zombie main thread is left."""
-    try:
-        status = Path(f"/proc/{process_id}/status").read_text()
-    except OSError:
-        return False
-    return "State:\tZ" not in status or "Threads:\t1\n" not in status
+@contextlib.contextmanager
+def await_signal(process_ids, signal_number, timeout=TIMEOUT_SECONDS):
+    """Exits once SIGKILL has ended, or SIGSTOP has stopped, every thread of `process_ids`."""
+    def has_taken_effect(process_id):
+        # A host that runs many tests reuses a process id within seconds.
+        return (not is_process_running(process_id)
+                or read_start_time(process_id) != start_times[process_id]
+                or signal_number == signal.SIGSTOP and is_process_stopped(process_id))
+
+    start_times = {process_id: read_start_time(process_id) for process_id in process_ids}
+    yield
+    if signal_number in (signal.SIGKILL, signal.SIGSTOP):
+        wait_until(lambda: all(map(has_taken_effect, process_ids)), timeout, interval=0.002)
+
+
+def send_signal(process_ids, signal_number):
+    """Signals those of `process_ids` that exist, and waits as `await_signal` does."""
+    with await_signal(process_ids, signal_number):
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):  # A worker can end at any time.
+                os.kill(process_id, signal_number)
+
+
+def find_group_leader(processes, node):
+    role, index = node.split(":")
+    return next((process_id for process_id, arguments in processes.items()
+                 if arguments[1:3] == ["node", role] and arguments[-1] == index
+                 and get_process_group(process_id) == process_id), None)
 
 
 def create_fault(action, target, at="500ms", length=None, **keys):
@@ -101,7 +124,8 @@ class Cluster:
         self._launchers = []
         self._unsupervised_nodes = []
         self.formats_disks = True  # Like an operator, format each new disk before a node starts.
-        self.ignored_alarms = HOST_ALARMS  # A test whose disks are its own clears this.
+        self.ignored_alarms = HOST_ALARMS  # It is empty on a private file system.
+        self.last_status = None  # For the report of a failed test.
 
     def write_scenario(self, settings=None, faults=()):
         keys = {**DEFAULT_SETTINGS, "cluster.base_port": self._ports.first_port, **(settings or {}),
@@ -178,7 +202,7 @@ class Cluster:
         result = self.call("status", "--json", "--nodes", "--config", self.config_path, check=False)
         if result.returncode != 0:
             return None
-        status = json.loads(result.stdout)
+        status = self.last_status = json.loads(result.stdout)
         return {**status, "alarms": [alarm for alarm in status["alarms"]
                                      if alarm["code"] not in self.ignored_alarms]}
 
@@ -208,25 +232,27 @@ class Cluster:
 
     def find_processes(self):
         """Returns the arguments of each live process of this cluster, by process id."""
-        processes = {}
-        for path in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if self._marker.encode() in (path / "environ").read_bytes():
-                    processes[int(path.name)] = (path / "cmdline").read_text().split("\0")[:-1]
-        return processes
+        return list_marked_processes(self._marker)
 
     def find_node(self, node):
         """Returns the id of the process, and process group, of a node such as "readout:1"."""
-        role, index = node.split(":")
-        for process_id, arguments in self.find_processes().items():
-            if arguments[1:3] == ["node", role] and arguments[-1] == index:
-                with contextlib.suppress(ProcessLookupError):
-                    if os.getpgid(process_id) == process_id:
-                        return process_id
-        return None
+        return find_group_leader(self.find_processes(), node)
+
+    def signal_nodes(self, nodes, signal_number):
+        """Signals `nodes` at once, waits as `await_signal` does, and returns their group ids."""
+        def find_groups():
+            processes = self.find_processes()
+            group_ids = [find_group_leader(processes, node) for node in nodes]
+            return all(group_ids) and (group_ids, [process_id for process_id in processes
+                                                   if get_process_group(process_id) in group_ids])
+        group_ids, process_ids = wait_until(find_groups)
+        with await_signal(process_ids, signal_number):
+            for group_id in group_ids:
+                os.killpg(group_id, signal_number)
+        return group_ids
 
     def signal_node(self, node, signal_number):
-        os.killpg(wait_until(lambda: self.find_node(node)), signal_number)
+        self.signal_nodes([node], signal_number)
 
     def start_node(self, node, config_path=None, **options):
         """Starts `talvik node` without a launcher, as talvik-node@ does. `options` go to Popen."""
@@ -239,10 +265,7 @@ class Cluster:
 
     def kill_nodes(self, *nodes):
         """Returns once the processes have ended. They stay down with restart.policy = "never"."""
-        process_ids = {node: wait_until(lambda: self.find_node(node)) for node in nodes}
-        for process_id in process_ids.values():
-            os.killpg(process_id, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_process_running, process_ids.values())))
+        self.signal_nodes(nodes, signal.SIGKILL)
 
     def open_buffer(self, readout):
         """Opens the fragment buffer that the launcher has passed to the process of `readout`."""
@@ -250,18 +273,13 @@ class Cluster:
 
     def kill_readout_with_buffer(self, readout):
         """Its next process starts empty, as after the loss of its machine."""
-        threads = Path(f"/proc/{wait_until(lambda: self.find_node(readout))}/task")
         with self.pause_nodes(readout), self.open_buffer(readout) as buffer:
-            wait_until(lambda: all("State:\tT" in path.read_text()
-                                   for path in threads.glob("*/status")))
             buffer.truncate(0)
             self.kill_nodes(readout)
 
     @contextlib.contextmanager
     def pause_nodes(self, *nodes):
-        process_ids = [wait_until(lambda: self.find_node(node)) for node in nodes]
-        for process_id in process_ids:
-            os.killpg(process_id, signal.SIGSTOP)
+        process_ids = self.signal_nodes(nodes, signal.SIGSTOP)
         try:
             yield
         finally:
@@ -270,42 +288,40 @@ class Cluster:
                     os.killpg(process_id, signal.SIGCONT)
 
     def _kill_unsupervised_nodes(self):
-        for process in self._unsupervised_nodes:
-            if process.poll() is None:
-                os.killpg(process.pid, signal.SIGKILL)
-                process.wait()
+        processes = [process for process in self._unsupervised_nodes if process.poll() is None]
+        for process in processes:
+            os.killpg(process.pid, signal.SIGKILL)
+        for process in processes:
+            process.wait()
 
     def signal_processes(self, signal_number):
-        for process_id in self.find_processes():
-            with contextlib.suppress(ProcessLookupError):  # A worker can end at any time.
-                os.kill(process_id, signal_number)
+        send_signal(self.find_processes(), signal_number)
 
     def kill_processes(self, *subcommands):
-        for process_id, arguments in self.find_processes().items():
-            if arguments[1:2] and arguments[1] in subcommands:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(process_id, signal.SIGKILL)
+        send_signal([process_id for process_id, arguments in self.find_processes().items()
+                     if arguments[1:2] and arguments[1] in subcommands], signal.SIGKILL)
+
+    def _kill_launchers_and_nodes(self, timeout):
+        # A process loses its environment, and so the marker, before its ports and locks.
+        with await_signal(self.find_processes(), signal.SIGKILL, timeout):
+            self.kill_processes("watchdog")
+            self.kill_processes("run", "up", "bench")
+            self._kill_unsupervised_nodes()
+            wait_until(lambda: not self.find_processes(), timeout)
 
     def kill_cluster(self):
         """Ends all nodes at once, as a power cut does. The watchdog would drain the run first."""
-        self.kill_processes("watchdog")
-        self.kill_processes("run", "up", "bench")
-        self._kill_unsupervised_nodes()
-        wait_until(lambda: not self.find_processes())
+        self._kill_launchers_and_nodes(TIMEOUT_SECONDS)
 
     def close(self):
         """Ends the launchers, and returns the commands of the processes that outlive them."""
         self.kill_processes("watchdog")
-        self.kill_processes("run", "up", "bench")
-        self._kill_unsupervised_nodes()
         for launcher in self._launchers:
             launcher.kill()
             launcher.wait()
         with contextlib.suppress(AssertionError):
-            wait_until(lambda: not self.find_processes(), timeout=30)
+            self._kill_launchers_and_nodes(timeout=30)
         leftovers = self.find_processes()
-        for process_id in leftovers:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGKILL)
+        send_signal(leftovers, signal.SIGKILL)
         self._ports.close()
         return list(leftovers.values())

@@ -1,7 +1,8 @@
-"""The fixtures `network` and `mounts`, which move a test into a namespace of its own.
+"""The fixtures that move a test into namespaces of its own.
 
-Every process that the test starts inherits the namespace, so no packet filter or mount reaches the
-host or another test. Both fixtures skip the test without root.
+Every process that the test starts inherits them, so no port, packet filter, mount or full disk
+reaches the host or another test. Without root, a test uses the host's network and file system, and
+the fixtures `network` and `mounts` skip it.
 """
 
 import contextlib
@@ -16,6 +17,9 @@ import pytest
 from harness import DEFAULT_SETTINGS
 
 CLONE_FLAGS = {"mnt": 0x20000, "ipc": 0x8000000, "net": 0x40000000}
+CLONE_FS = 0x200
+# The alarm `disk_filling` rises if 1/30 of the free space goes within 30 s; etcd takes 370 MB.
+FILE_SYSTEM_BYTES = 128 << 30
 LIBC = ctypes.CDLL(None, use_errno=True)
 ROLES = ["trigger", "readout", "manager", "filter", "storage", "etcd"]
 COUNT_KEYS = ["triggers", "readouts", "managers", "filters", "storage_nodes", "etcd_members"]
@@ -23,17 +27,29 @@ DEFAULT_COUNTS = {"cluster.triggers": 1, "cluster.managers": 3, "cluster.etcd_me
 
 
 @contextlib.contextmanager
-def enter_namespace(kind):
-    """Moves the calling thread into a new namespace. `kind` is a key of CLONE_FLAGS."""
+def try_namespace(kind):
+    """Yields whether the calling thread is in a new namespace. `kind` is a key of CLONE_FLAGS."""
     working_directory = os.getcwd()
     with open(f"/proc/thread-self/ns/{kind}") as original:
         if LIBC.unshare(CLONE_FLAGS[kind]) != 0:
-            pytest.skip(f"cannot create a namespace of {kind=}: {os.strerror(ctypes.get_errno())}")
+            yield False
+            return
         try:
-            yield
+            yield True
         finally:
+            # setns refuses a thread that shares its root directory with a thread of the test.
+            assert LIBC.unshare(CLONE_FS) == 0
             assert LIBC.setns(original.fileno(), CLONE_FLAGS[kind]) == 0
             os.chdir(working_directory)
+
+
+@contextlib.contextmanager
+def enter_namespace(kind):
+    """Like `try_namespace`, but skips the test if the kernel refuses."""
+    with try_namespace(kind) as is_private:
+        if not is_private:
+            pytest.skip(f"cannot create a namespace of {kind=}: {os.strerror(ctypes.get_errno())}")
+        yield
 
 
 def run_tool(name, *arguments, **options):
@@ -142,12 +158,61 @@ class Mounts:
         return path
 
 
+def mount_image(image, directory):
+    """Returns whether a new, sparse ext4 `image` is mounted at `directory`.
+
+    tmpfs would not do, because pruning refuses it as a destination. With nobarrier, a sync ends in
+    the host's page cache, so the writes of other programs cannot delay it.
+    """
+    with image.open("wb") as file:
+        file.truncate(FILE_SYSTEM_BYTES)
+    mode = directory.stat().st_mode
+    if any(run_tool(*command).returncode != 0 for command in (
+            ["mount", "--make-rprivate", "/"],
+            ["mkfs.ext4", "-q", "-m", 0, "-i", 65536, "-O", "sparse_super2,^resize_inode",
+             "-E", "lazy_itable_init,lazy_journal_init,nodiscard,num_backup_sb=0", image],
+            ["mount", "-o", "loop,nobarrier,noinit_itable", image, directory])):
+        return False
+    (directory / "lost+found").rmdir()
+    directory.chmod(mode)
+    return True
+
+
+@contextlib.contextmanager
+def isolate_directory(directory, keeps_files):
+    """Gives the empty `directory` a file system of its own, where the kernel allows.
+
+    Afterwards, the files remain on the host's file system only if `keeps_files()` is true.
+    """
+    image, copy = (directory.with_name(directory.name + suffix) for suffix in (".img", ".copy"))
+    try:
+        with try_namespace("mnt") as is_private:
+            is_mounted = is_private and mount_image(image, directory)
+            yield
+            if is_mounted and keeps_files():
+                run_tool("cp", "-ax", "--sparse=always", directory, copy)
+    finally:
+        image.unlink(missing_ok=True)
+    if copy.exists():
+        copy.replace(directory)
+    elif not keeps_files():
+        shutil.rmtree(directory)
+
+
+@pytest.fixture(autouse=True)
+def has_network_namespace():
+    with try_namespace("net") as is_private:
+        if is_private:
+            run_tool("ip", "link", "set", "lo", "up", check=True)
+        yield is_private
+
+
 @pytest.fixture
-def network():
-    with enter_namespace("net"):
-        require_feature(run_tool("ip", "link", "set", "lo", "up"))
-        require_feature(run_tool("nft", "add table ip probe"))
-        yield Network()
+def network(has_network_namespace):
+    if not has_network_namespace:
+        pytest.skip("cannot create a network namespace")
+    require_feature(run_tool("nft", "add table ip probe"))
+    return Network()
 
 
 @pytest.fixture

@@ -248,8 +248,7 @@ def test_console_works_on_a_phone_and_by_keyboard(cluster, browser):
     browser.wait_for_element("button[data-command=stop]:enabled")
     location = browser.find("button[data-command=stop]").location
     cluster.control("drain", 1)
-    for node in ("readout:1", "filter:1", "storage:1"):
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["readout:1", "filter:1", "storage:1"], signal.SIGSTOP)
     browser.wait_for_element("#alarms li:nth-child(3)")
     browser.wait_for_element("#filter-map :nth-child(2).drained_unreachable")
     assert browser.find("button[data-command=stop]").location == location
@@ -281,8 +280,7 @@ def test_console_follows_failover_and_marks_stale_data(cluster, browser):
     browser.wait_for_text("#run-state", "paused")
     assert get_active_node(status) not in browser.find("#managers .active").text
 
-    for index in range(3):
-        cluster.signal_node(f"manager:{index}", signal.SIGSTOP)
+    cluster.signal_nodes([f"manager:{index}" for index in range(3)], signal.SIGSTOP)
     browser.wait_for_element("body.stale #diagnosis.critical")
     assert "No current data for" in browser.find("#diagnosis").text
     assert browser.count("button[data-command]:enabled") == 0

@@ -118,8 +118,7 @@ def test_alarms_name_lost_storage_node_and_lost_quorum(cluster):
     cluster.signal_node("storage:1", signal.SIGCONT)
     cluster.wait_for_status(lambda status: not has_alarm(status, "single_copy"))
 
-    for node in ("etcd:0", "etcd:1"):
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["etcd:0", "etcd:1"], signal.SIGSTOP)
     # A failover may be in progress, in which case no manager is active.
     wait_until(lambda: not (status := cluster.get_status())
                or status["diagnosis"]["code"] == "log_unavailable")

@@ -98,8 +98,7 @@ def test_log_forced_block_prune(cluster):
 
 def test_confirm_repeated_deletion_without_storage_nodes(cluster):
     status, command, _ = prune_first_blocks(cluster)
-    for node in STORAGE_NODES:
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(STORAGE_NODES, signal.SIGSTOP)
     codes = [post_until_answered(cluster, status, {**command, "request_id": request_id})
              for request_id in (5, 6)]
     for node in STORAGE_NODES:

@@ -105,8 +105,7 @@ def test_paused_control_nodes_are_charged(cluster, nodes):
     cluster.up({**SMALL_BUFFERS, "cluster.managers": 1})
     cluster.control("start")
     cluster.wait_for_events()
-    for node in nodes:
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
     status = cluster.wait_for_status(
         lambda status: max(status["commit_age_s"], status["trigger"]["age_s"]) > 4)
     assert status["diagnosis"]["node"] in nodes
@@ -236,8 +235,8 @@ def test_paused_standbys_and_drained_filters_raise_alarms(cluster):
     status = cluster.wait_for_status(bool)
     assert find_alarm(status, "no_filter") and not status["ready"]
     assert "every filter is drained" in status["diagnosis"]["advice"]
-    for node in {"manager:0", "manager:1", "manager:2"} - {get_active_node(status)}:
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes({"manager:0", "manager:1", "manager:2"} - {get_active_node(status)},
+                         signal.SIGSTOP)
     wait_until(lambda: "no standby" in wait_for_alarm(cluster, "manager_unreachable")["message"])
 
 
@@ -286,8 +285,7 @@ def test_etcd_at_its_quota_is_named(cluster):
 
     # Follow the alarm's advice.
     program.write_text('#!/bin/sh\nexec etcd "$@"\n')
-    for index in range(3):
-        cluster.signal_node(f"etcd:{index}", signal.SIGKILL)
+    cluster.kill_nodes("etcd:0", "etcd:1", "etcd:2")
     cluster.wait_for_events()
 
 
@@ -295,8 +293,7 @@ def test_etcd_at_its_quota_is_named(cluster):
                                           (["storage:0", "storage:1"], "storage_nodes")])
 def test_start_without_readouts_or_storage_is_refused(cluster, nodes, group):
     cluster.up({"restart.policy": "never"})
-    for node in nodes:
-        cluster.signal_node(node, signal.SIGKILL)
+    cluster.signal_nodes(nodes, signal.SIGKILL)
     cluster.wait_for_status(
         lambda status: sum(not node["connected"] for node in status[group]) == len(nodes))
     result = cluster.control("start", "--timeout", "2min", check=False)
@@ -308,8 +305,7 @@ def test_start_on_unhealthy_nodes_needs_force(cluster):
     cluster.up({"restart.budget": 0, "cluster.storage_nodes": 3,
                 "node": [{"target": "storage:0,2", "failure_domain": "a"},
                          {"target": "storage:1", "failure_domain": "b"}]})
-    for node in ("readout:2", "readout:3", "storage:1"):
-        cluster.signal_node(node, signal.SIGKILL)
+    cluster.signal_nodes(["readout:2", "readout:3", "storage:1"], signal.SIGKILL)
     cluster.wait_for_status(lambda status: status["node_counts"]["readouts"]["ok"] == 2
                             and status["node_counts"]["storage_nodes"]["ok"] == 2)
     result = cluster.control("start", "--timeout", "2min", check=False)
@@ -337,7 +333,6 @@ def test_name_every_node_of_an_alarm(cluster: Cluster) -> None:
     cluster.control("start")
     cluster.wait_for_events(1)
     failed_indices = list(range(0, 33, 2))
-    for index in failed_indices:
-        cluster.signal_node(f"readout:{index}", signal.SIGKILL)
+    cluster.signal_nodes([f"readout:{index}" for index in failed_indices], signal.SIGKILL)
     status = cluster.wait_for_status(lambda status: parse_alarm(status)[1] == len(failed_indices))
     assert parse_alarm(status)[0] == failed_indices

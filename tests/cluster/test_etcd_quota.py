@@ -58,8 +58,7 @@ def test_resume_run_after_etcd_has_reached_its_quota(cluster, restarts_managers)
     assert result.returncode == 0 or "etcd has reached its quota" in result.stderr
     wait_until(lambda: reports_full_etcd(cluster))
     if restarts_managers:
-        for index in range(3):
-            cluster.signal_node(f"manager:{index}", signal.SIGKILL)
+        cluster.signal_nodes([f"manager:{index}" for index in range(3)], signal.SIGKILL)
         wait_until(lambda: reports_full_etcd(cluster))
 
     cluster.signal_node("storage:1", signal.SIGCONT)

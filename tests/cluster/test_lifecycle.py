@@ -44,8 +44,7 @@ def test_abort_on_second_interrupt(cluster):
 def test_close_interrupted_run_after_launcher_is_killed(cluster, kills_watchdog):
     launcher = cluster.start_run(LONG_RUN)
     confirmed_counts = cluster.wait_for_events(300)
-    for node in ("filter:0", "etcd:1", "readout:2"):
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["filter:0", "etcd:1", "readout:2"], signal.SIGSTOP)
     if kills_watchdog:
         cluster.kill_processes("watchdog")
     launcher.kill()

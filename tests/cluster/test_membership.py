@@ -79,8 +79,8 @@ def test_finish_retirement_after_crashes(cluster):
     command = cluster.spawn("reload", path, "--data", cluster.data_directory)
     status = cluster.wait_for_status(lambda status: status["storage_nodes"][0]["retired"])
     assert command.poll() is None
-    for node in (f"manager:{status['active_manager']}", "storage:0", "storage:1"):
-        cluster.signal_node(node, signal.SIGKILL)
+    cluster.signal_nodes([f"manager:{status['active_manager']}", "storage:0", "storage:1"],
+                         signal.SIGKILL)
     assert command.wait(TIMEOUT_SECONDS) == 0
     assert not list(cluster.data_directory.glob("storage-0/events/**/*.tve"))
     cluster.down()

@@ -111,8 +111,7 @@ def test_keep_the_recorded_script_until_apply(cluster):
     cluster.control("start")
     cluster.wait_for_events(100)
     script.write_text(SCRIPT.replace("== cuts", "!= cuts"))
-    for node in ("filter:0", "filter:1"):
-        cluster.signal_node(node, signal.SIGKILL)
+    cluster.signal_nodes(["filter:0", "filter:1"], signal.SIGKILL)
     cluster.wait_for_events(cluster.get_status()["triggered"] + 300)
     stop_run(cluster)
     assert digest in json.dumps(json.loads(

@@ -99,8 +99,7 @@ def test_subtract_the_dead_time_of_a_type(cluster) -> None:
 def test_flag_blocks_and_events_that_lost_their_trigger_types(cluster, detector) -> None:
     start_run(cluster, {**detector.start(), "trigger.luminosity_block": "1min"})
     cluster.wait_for_events()
-    for node in "filter:0", "filter:1":
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["filter:0", "filter:1"], signal.SIGSTOP)
     cluster.wait_for_status(lambda status: status["in_flight"] > 300)
     replace_trigger_disk(cluster)
     trigger_count = cluster.wait_for_status(bool)["triggered"]

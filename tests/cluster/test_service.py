@@ -19,8 +19,7 @@ def stall_run(cluster):
     cluster.up()
     cluster.control("start")
     cluster.wait_for_events()
-    for node in ("filter:0", "filter:1"):
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["filter:0", "filter:1"], signal.SIGSTOP)
     triggered = cluster.get_status()["triggered"]
     cluster.wait_for_status(lambda status: status["triggered"] > triggered + 100)
 

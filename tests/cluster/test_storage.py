@@ -161,8 +161,7 @@ def test_name_events_whose_copies_are_both_deleted(cluster):
     take_run(cluster)
     events = [row["event"] for row in cluster.read_outcomes() if row["storage_nodes"]]
     # A running node could restore the first copy before the second is deleted.
-    for index in range(2):
-        cluster.signal_node(f"storage:{index}", signal.SIGSTOP)
+    cluster.signal_nodes([f"storage:{index}" for index in range(2)], signal.SIGSTOP)
     for directory in list(cluster.data_directory.glob("storage-*/events/run-*")):
         shutil.rmtree(directory)
     for index in range(2):

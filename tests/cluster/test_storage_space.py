@@ -134,8 +134,7 @@ def test_leave_the_space_of_undecided_events_during_a_repair(cluster):
     start_with_small_storage(cluster, settings, [], 20_000_000)
     cluster.control("start")
     cluster.wait_for_status(lambda status: status["accepted"] >= 330)
-    for node in ("filter:0", "filter:1"):
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["filter:0", "filter:1"], signal.SIGSTOP)
     cluster.wait_for_status(lambda status: status["vetoed"] > 100)
     cluster.signal_node("storage:2", signal.SIGKILL)
     status = cluster.wait_for_status(lambda status: not status["storage_nodes"][2]["up"])

@@ -94,8 +94,7 @@ def test_trust_no_single_archive_without_a_manager(cluster, tmp_path):
     cluster.up({**SINGLE_MANAGER, "restart.delay": "600s"})
     take_run(cluster, 100)
     call_transfer(cluster, tmp_path / "tier-0")
-    for node in ("manager:0", "storage:0"):
-        cluster.signal_node(node, signal.SIGKILL)
+    cluster.signal_nodes(["manager:0", "storage:0"], signal.SIGKILL)
     call_transfer(cluster, tmp_path / "tier-0")
     cluster.signal_node("storage:1", signal.SIGKILL)
     result = call_transfer(cluster, tmp_path / "tier-0", check=False)

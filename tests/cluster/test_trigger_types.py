@@ -107,8 +107,7 @@ def test_keep_credit_for_physics_while_large_events_wait(cluster, detector):
                                  {"id": CALIBRATION, "max_in_flight": 3}]})
     cluster.control("start")
     cluster.wait_for_events()
-    for node in "filter:0", "filter:1":
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(["filter:0", "filter:1"], signal.SIGSTOP)
     status = cluster.wait_for_status(lambda status: status["in_flight"] > 600)
     for node in "filter:0", "filter:1":
         cluster.signal_node(node, signal.SIGCONT)

@@ -68,8 +68,7 @@ def test_lose_no_fragment_while_readout_is_paused(cluster, detector):
 def test_stop_hardware_while_control_nodes_are_paused(cluster, detector, nodes):
     launcher = cluster.start_run({**detector.start(), **LONG_RUN, "readout.buffer_time": "500ms"})
     cluster.wait_for_events()
-    for node in nodes:
-        cluster.signal_node(node, signal.SIGSTOP)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
     detector.wait_for_rows("veto", 200)
     for node in nodes:
         cluster.signal_node(node, signal.SIGCONT)

@@ -35,7 +35,6 @@ def assert_no_violation(history):
 def check_fault_scenario(scenario, directory):
     require_network_features(scenario, scenario.get("fault", []))
     assert_no_violation(check_scenario(scenario, directory / "history"))
-    shutil.rmtree(directory)  # etcd preallocates about 370 MB for each cluster.
 
 
 def test_checksums_have_the_documented_values():
