@@ -9,9 +9,11 @@ from detector_support import build_directory, detector  # noqa: F401
 from failure_report import describe_cluster
 from harness import BINARY, Cluster
 from kernel_features import require_network_features
-from namespaces import has_network_namespace, isolate_directory, mounts, network  # noqa: F401
+from namespaces import has_network_namespace, mounts, network  # noqa: F401
+from namespaces import isolate_directory, isolate_network
 from transfer_support import format_destinations
 
+IDLE_HOST_CORES_PER_TEST = 8
 CLUSTERS = pytest.StashKey()
 HAS_FAILED = pytest.StashKey()
 
@@ -27,9 +29,12 @@ def pytest_addoption(parser):
 
 
 @pytest.hookimpl(optionalhook=True)
-def pytest_xdist_auto_num_workers():
+def pytest_xdist_auto_num_workers(config):
     """A small cluster mostly waits, so two run at once even on two cores."""
-    return 2 + int(os.environ.get("TALVIK_TEST_CORES", len(os.sched_getaffinity(0)))) // 4
+    core_count = int(os.environ.get("TALVIK_TEST_CORES", len(os.sched_getaffinity(0))))
+    if config.getoption("markexpr").startswith("needs_idle_host"):
+        return max(1, core_count // IDLE_HOST_CORES_PER_TEST)
+    return max(2, core_count // 2)
 
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
@@ -47,6 +52,16 @@ def tmp_path(tmp_path, request):
     """pytest's directory, on a file system of its own. Only a failed test keeps its files."""
     with isolate_directory(tmp_path, lambda: HAS_FAILED in request.node.stash):
         yield tmp_path
+
+
+@pytest.fixture(scope="module")
+def module_directory(tmp_path_factory, request):
+    """Like `tmp_path`, and with a private network, for a run that several tests read."""
+    directory = tmp_path_factory.mktemp("module")
+    failure_count = request.session.testsfailed
+    with isolate_network(), isolate_directory(
+            directory, lambda: request.session.testsfailed > failure_count):
+        yield directory
 
 
 @pytest.fixture

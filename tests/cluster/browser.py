@@ -36,7 +36,10 @@ class Browser:
         wait_until(lambda: self.count(selector))
 
     def wait_for_text(self, selector, text):
-        wait_until(lambda: text in self.find(selector).text)
+        try:
+            wait_until(lambda: text in self.find(selector).text)
+        except AssertionError as error:
+            raise AssertionError(f"{selector} shows {self.find(selector).text!r}") from error
 
     def open_dialog(self, name):
         selector = f"button[data-command={name}]:enabled"

@@ -19,6 +19,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TALVIK_BINARY", REPOSITORY / "build/bin/talvik"))
 NUMPY2_PYTHON = os.environ.get("TALVIK_NUMPY2_PYTHON")  # An interpreter; .ci/run sets it.
 TIMEOUT_SECONDS = 180
+LAUNCHER_SUBCOMMANDS = ("run", "up", "bench")
 # Any program that writes to the host's disk can raise these, and they then last for 10 minutes.
 HOST_ALARMS = ("disk_filling", "trigger_disk_filling")
 
@@ -297,15 +298,23 @@ class Cluster:
     def signal_processes(self, signal_number):
         send_signal(self.find_processes(), signal_number)
 
-    def kill_processes(self, *subcommands):
+    def _signal_subcommands(self, subcommands, signal_number):
         send_signal([process_id for process_id, arguments in self.find_processes().items()
-                     if arguments[1:2] and arguments[1] in subcommands], signal.SIGKILL)
+                     if arguments[1:2] and arguments[1] in subcommands], signal_number)
+
+    def kill_processes(self, *subcommands):
+        self._signal_subcommands(subcommands, signal.SIGKILL)
+
+    def kill_launchers(self):
+        """Also kills their watchdogs. A stopped launcher cannot react to that."""
+        self._signal_subcommands(LAUNCHER_SUBCOMMANDS, signal.SIGSTOP)
+        self.kill_processes("watchdog")
+        self.kill_processes(*LAUNCHER_SUBCOMMANDS)
 
     def _kill_launchers_and_nodes(self, timeout):
         # A process loses its environment, and so the marker, before its ports and locks.
         with await_signal(self.find_processes(), signal.SIGKILL, timeout):
-            self.kill_processes("watchdog")
-            self.kill_processes("run", "up", "bench")
+            self.kill_launchers()
             self._kill_unsupervised_nodes()
             wait_until(lambda: not self.find_processes(), timeout)
 
@@ -315,7 +324,7 @@ class Cluster:
 
     def close(self):
         """Ends the launchers, and returns the commands of the processes that outlive them."""
-        self.kill_processes("watchdog")
+        self.kill_launchers()
         for launcher in self._launchers:
             launcher.kill()
             launcher.wait()

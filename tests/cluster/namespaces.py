@@ -199,11 +199,18 @@ def isolate_directory(directory, keeps_files):
         shutil.rmtree(directory)
 
 
-@pytest.fixture(autouse=True)
-def has_network_namespace():
+@contextlib.contextmanager
+def isolate_network():
+    """Yields whether the calling thread has a loopback device of its own."""
     with try_namespace("net") as is_private:
         if is_private:
             run_tool("ip", "link", "set", "lo", "up", check=True)
+        yield is_private
+
+
+@pytest.fixture(autouse=True)
+def has_network_namespace():
+    with isolate_network() as is_private:
         yield is_private
 
 

@@ -149,8 +149,9 @@ def test_top_line_names_storage_node_that_is_down(cluster, browser):
     browser.wait_for_text("#diagnosis", "storage:2")
     browser.wait_for_text("#transfer-backlog", "B, 0:0")
     assert browser.count("#diagnosis.ok") == 0
-    status = cluster.wait_for_status(lambda status: status["alarms"])
-    browser.wait_for_text("#diagnosis", status["alarms"][0]["advice"].replace("`", ""))
+    # The advice changes when the manager declares the node down.
+    cluster.wait_for_status(lambda status: status["alarms"] and (
+        status["alarms"][0]["advice"].replace("`", "") in browser.find("#diagnosis").text))
 
 
 def test_top_line_shows_three_whole_lines(browser):

@@ -31,9 +31,9 @@ def talvik(monkeypatch):
 
 
 @pytest.fixture(scope="module")
-def recorded(tmp_path_factory):
+def recorded(module_directory):
     """A stopped cluster whose run 1 has rejected, accepted and incomplete events."""
-    cluster = Cluster(tmp_path_factory.mktemp("recorded") / "cluster")
+    cluster = Cluster(module_directory / "cluster")
     cluster.run({"cluster.storage_nodes": 3,
                  "selection.path": [{"name": "jet", "streams": ["express"]}]},
                 [create_fault("drop_fragments", "readout:2", at="0s", fraction=0.05)])

@@ -63,6 +63,7 @@ def test_status_and_ledger_agree_on_dead_time_after_a_pause(cluster):
     {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.1}],
     ids=["busy_filters", "idle_filters", "many_filters"])
 @pytest.mark.parametrize("start_time", ["500ms", "2s"])
+@pytest.mark.needs_idle_host
 def test_blocked_syncs_are_charged_to_storage(cluster, settings, start_time):
     commit_alarms = []
 
@@ -90,6 +91,7 @@ def test_blocked_syncs_are_charged_to_storage(cluster, settings, start_time):
 
 # With the smaller buffers, the filters get every buffered event, and then return it.
 @pytest.mark.parametrize("buffer_size", ["200kB", "30kB"])
+@pytest.mark.needs_idle_host
 def test_hanging_selection_is_charged_to_the_filters(cluster, buffer_size):
     switches = start_switched_run(cluster, {"readout.buffer_size": buffer_size})
     (switches / "hang").touch()
@@ -101,6 +103,7 @@ def test_hanging_selection_is_charged_to_the_filters(cluster, buffer_size):
 
 
 @pytest.mark.parametrize("nodes", [["trigger:0"], ["etcd:1", "etcd:2"]], ids=["trigger", "etcd"])
+@pytest.mark.needs_idle_host
 def test_paused_control_nodes_are_charged(cluster, nodes):
     cluster.up({**SMALL_BUFFERS, "cluster.managers": 1})
     cluster.control("start")
@@ -134,6 +137,7 @@ def test_short_log_stall_does_not_hide_a_paused_readout(cluster):
 # The buffer causes dead time only if it holds fewer events than arrive until their commit.
 @pytest.mark.parametrize("load", [{"trigger.rate": "1kHz", "manager.commit_interval": "10ms"},
                                   {"trigger.rate": "4kHz"}])
+@pytest.mark.needs_idle_host
 def test_one_small_buffer_is_charged_to_its_readout(cluster, load):
     report = cluster.run({"trigger.duration": "3s", **load,
                           "node": [{"target": "readout:2", "buffer_size": "20kB"}]})

@@ -11,8 +11,8 @@ from selection_support import find_plugin
 
 
 @pytest.fixture(scope="module")
-def recorded(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("recorded") / "cluster")
+def recorded(module_directory):
+    cluster = Cluster(module_directory / "cluster")
     cluster.run()
     yield cluster
     assert not cluster.close()

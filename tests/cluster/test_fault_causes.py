@@ -312,6 +312,7 @@ def read_log(cluster):
 
 
 @pytest.mark.parametrize("name", ROWS)
+@pytest.mark.needs_idle_host
 def test_fault_is_charged_to_its_cause(cluster, request, name):
     row = ROWS[name]
     settings = {**SETTINGS, **row.settings}

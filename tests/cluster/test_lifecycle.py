@@ -46,7 +46,7 @@ def test_close_interrupted_run_after_launcher_is_killed(cluster, kills_watchdog)
     confirmed_counts = cluster.wait_for_events(300)
     cluster.signal_nodes(["filter:0", "etcd:1", "readout:2"], signal.SIGSTOP)
     if kills_watchdog:
-        cluster.kill_processes("watchdog")
+        cluster.kill_launchers()
     launcher.kill()
     wait_until(lambda: not cluster.find_processes())
 

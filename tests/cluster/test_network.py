@@ -40,6 +40,7 @@ def test_lose_nothing_on_bad_links(cluster):
 
 @pytest.mark.parametrize("action, lag_key", [("delay_responses", "response_lag_ms"),
                                              ("delay_fragments", "fragment_lag_ms")])
+@pytest.mark.needs_idle_host
 def test_name_readout_that_lags_beyond_buffers(cluster, action, lag_key):
     report = cluster.run({"trigger.duration": "5s", "readout.buffer_time": "300ms"},
                          [create_fault(action, "readout:2", length="3s", delay="1s")])
@@ -82,6 +83,7 @@ def test_replace_nodes_behind_io_threads_of_manager(cluster):
     assert report["incomplete"] == 0
 
 
+@pytest.mark.needs_idle_host
 def test_give_slow_filter_less_work(cluster):
     cluster.up({"trigger.duration": "10min", "trigger.rate": "2kHz",
                 "selection.extra_time": "500us", "selection.extra_time_mode": "spin",

@@ -18,6 +18,7 @@ def sum_dead_time(status, prefix=""):
                if part["cause"].startswith(prefix))
 
 
+@pytest.mark.needs_idle_host
 def test_charge_wait_after_cold_start_to_hung_storage_node(cluster):
     cluster.up({"cluster.storage_nodes": 4, "cluster.etcd_members": 3, "cluster.managers": 3,
                 "readout.buffer_time": "500ms", "restart.policy": "never"})

@@ -10,8 +10,7 @@ foreach(target history_plugins history_hardware_plugins)
 endforeach()
 
 add_test(NAME history
-  COMMAND /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(history PROPERTIES TIMEOUT 900 ENVIRONMENT
+  COMMAND /usr/bin/python3 -B -m pytest --numprocesses auto --maxprocesses 8
+    ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(history PROPERTIES TIMEOUT 900 RUN_SERIAL ON ENVIRONMENT
   "TALVIK_BINARY=$<TARGET_FILE:talvik>;HISTORY_PLUGINS=$<TARGET_FILE:history_plugins>")
-# It runs many clusters in real time, so it starts first, and fewer tests run beside it.
-set_tests_properties(history PROPERTIES PROCESSORS 2 COST 1000)

@@ -107,6 +107,8 @@ def kill_watchdog(launcher):
     """It would drain the run after the launcher's end."""
     if launcher.poll() is not None:
         return
+    os.kill(launcher.pid, signal.SIGSTOP)  # A stopped launcher cannot react to the watchdog's end.
+    os.waitid(os.P_PID, launcher.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
     for child in Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split():
         with contextlib.suppress(OSError):
             if Path(f"/proc/{child}/comm").read_text().strip() == "talvik-watchdog":

@@ -55,7 +55,7 @@ def test_profile_keeps_every_promise(profile, tmp_path):
 
 
 @pytest.fixture(scope="module")
-def hardware_run(tmp_path_factory):
+def hardware_run(module_directory):
     """The directory and history of a run with hardware, trigger types, a transfer and restarts."""
     scenario = {**apply_profile(draw_scenario(5, 1, 4), "transfer"), "hardware": {}}
     apply_profile(scenario, "trigger_types")
@@ -64,7 +64,7 @@ def hardware_run(tmp_path_factory):
     scenario["fault"] = [
         {"action": "restart", "target": target, "at": f"{700 * number}ms", "for": "200ms"}
         for number, target in enumerate(["trigger:0", "storage:0", "manager:leader"], 1)]
-    directory = tmp_path_factory.mktemp("hardware") / "history"
+    directory = module_directory / "hardware"
     return directory, check_scenario(scenario, directory)
 
 
@@ -136,7 +136,7 @@ def test_regression_keeps_every_promise(path, tmp_path):
 
 
 @pytest.fixture(scope="module")
-def overloaded_run(tmp_path_factory):
+def overloaded_run(module_directory):
     """The directory and history of a run at over three times the capacity of its selection."""
     scenario = draw_scenario(0, 1, 4)
     scenario["cluster"] = {"readouts": 4, "filters": 2, "storage_nodes": 3}
@@ -144,7 +144,7 @@ def overloaded_run(tmp_path_factory):
     scenario["fragments"]["parameters"]["drop_modulus"] = 0
     scenario["readout"]["buffer_size"] = "256kB"
     scenario["selection"].update(slots=1, parameters={"accept_modulus": 3, "sleep_us": 3500})
-    directory = tmp_path_factory.mktemp("overload") / "history"
+    directory = module_directory / "overload"
     return directory, check_scenario(scenario, directory)
 
 
