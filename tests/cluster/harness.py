@@ -311,25 +311,30 @@ class Cluster:
         self.kill_processes("watchdog")
         self.kill_processes(*LAUNCHER_SUBCOMMANDS)
 
-    def _kill_launchers_and_nodes(self, timeout):
-        # A process loses its environment, and so the marker, before its ports and locks.
+    @contextlib.contextmanager
+    def await_exit(self, timeout=TIMEOUT_SECONDS):
+        """Exits once all processes have ended, and have released their ports and locks.
+
+        `find_processes` cannot show that, because a process loses its environment before them.
+        """
         with await_signal(self.find_processes(), signal.SIGKILL, timeout):
-            self.kill_launchers()
-            self._kill_unsupervised_nodes()
+            yield
             wait_until(lambda: not self.find_processes(), timeout)
 
     def kill_cluster(self):
         """Ends all nodes at once, as a power cut does. The watchdog would drain the run first."""
-        self._kill_launchers_and_nodes(TIMEOUT_SECONDS)
+        with self.await_exit():
+            self.kill_launchers()
+            self._kill_unsupervised_nodes()
 
     def close(self):
         """Ends the launchers, and returns the commands of the processes that outlive them."""
-        self.kill_launchers()
-        for launcher in self._launchers:
-            launcher.kill()
-            launcher.wait()
-        with contextlib.suppress(AssertionError):
-            self._kill_launchers_and_nodes(timeout=30)
+        with contextlib.suppress(AssertionError), self.await_exit(timeout=30):
+            self.kill_launchers()
+            self._kill_unsupervised_nodes()
+            for launcher in self._launchers:
+                launcher.kill()
+                launcher.wait()
         leftovers = self.find_processes()
         send_signal(leftovers, signal.SIGKILL)
         self._ports.close()

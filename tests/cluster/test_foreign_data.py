@@ -61,8 +61,8 @@ def test_continue_no_trigger_record_of_another_cluster(create_cluster):
     assert result.returncode == 1 and "trigger:0" in result.stderr
     launcher = cluster.start_run()
     wait_for_foreign_node(cluster, "trigger:0")
-    launcher.kill()
-    wait_until(lambda: not cluster.find_processes())
+    with cluster.await_exit():
+        launcher.kill()
     assert read_files(disk) == files
 
     (disk / "ledger-id").unlink()  # As on a disk from before ledgers had an identity.

@@ -45,10 +45,10 @@ def test_close_interrupted_run_after_launcher_is_killed(cluster, kills_watchdog)
     launcher = cluster.start_run(LONG_RUN)
     confirmed_counts = cluster.wait_for_events(300)
     cluster.signal_nodes(["filter:0", "etcd:1", "readout:2"], signal.SIGSTOP)
-    if kills_watchdog:
-        cluster.kill_launchers()
-    launcher.kill()
-    wait_until(lambda: not cluster.find_processes())
+    with cluster.await_exit():
+        if kills_watchdog:
+            cluster.kill_launchers()
+        launcher.kill()
 
     report = cluster.run()
     assert report["incomplete"] == 0

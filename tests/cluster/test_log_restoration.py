@@ -37,8 +37,8 @@ def test_continue_after_managers_refused_the_empty_log(cluster):
         shutil.rmtree(directory)
     launcher = cluster.start_run()
     wait_until(lambda: "the outcome log is refused" in read_manager_logs(cluster))
-    launcher.kill()
-    wait_until(lambda: not cluster.find_processes())
+    with cluster.await_exit():
+        launcher.kill()
 
     assert "was open" not in restore_log(cluster).stdout
     report = cluster.run()

@@ -114,8 +114,8 @@ def test_drain_whole_cluster_after_launcher_is_killed(cluster, command):
         cluster.up({"trigger.duration": None})
         cluster.control("start")
     triggered_count = cluster.wait_for_events()["triggered"]
-    kill_launcher_of(cluster, "readout:0")
-    wait_until(lambda: not cluster.find_processes())
+    with cluster.await_exit():
+        kill_launcher_of(cluster, "readout:0")
     cluster.up()
     assert "stop, by launcher" in cluster.call("log", cluster.data_directory).stdout
     cluster.down()

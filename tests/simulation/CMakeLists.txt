@@ -20,6 +20,8 @@ target_link_libraries(talvik_simulation_test_objects PUBLIC talvik_simulation GT
 add_executable(talvik_simulation_tests $<TARGET_OBJECTS:talvik_simulation_test_objects>)
 target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main GTest::gmock)
 add_test(NAME simulation_races COMMAND talvik_simulation_tests)
+# ctest starts the tests with the highest COST first.
+set_tests_properties(simulation_races PROPERTIES COST 240)
 
 add_subdirectory(farm)
 add_subdirectory(planted_bugs)

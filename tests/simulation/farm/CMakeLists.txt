@@ -7,5 +7,5 @@ target_include_directories(talvik_simulate_farm PRIVATE ${PROJECT_SOURCE_DIR}/pl
 target_link_libraries(talvik_simulate_farm PRIVATE talvik_simulation nlohmann_json::nlohmann_json)
 
 add_test(NAME simulation_farm COMMAND /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(simulation_farm PROPERTIES ENVIRONMENT
+set_tests_properties(simulation_farm PROPERTIES COST 300 ENVIRONMENT
   "FARM_SIMULATOR=$<TARGET_FILE:talvik_simulate_farm>;PYTHONPATH=${PROJECT_SOURCE_DIR}/bench/farms")
