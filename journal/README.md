@@ -118,6 +118,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 ## Operation
 
 - [upgrades](upgrades.md): Upgrades during a run
+- [cluster-version-7](cluster-version-7.md): The base after b35095bc, and the versions of its formats
 - [tokens](tokens.md): Tokens by role, and credentials by host
 - [launcher](launcher.md): Starting, supervising and stopping the nodes of a host
 - [membership](membership.md): Adding and retiring nodes

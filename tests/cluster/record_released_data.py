@@ -33,6 +33,7 @@ def take_runs(cluster):
         cluster.wait_for_events(250)
         cluster.control("stop")
         cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
+    cluster.call("format", "--destination", cluster.directory)
     cluster.call("copy", "--config", cluster.config_path, "--run", 2, "--prune",
                  "--to", cluster.directory / "copy")
     # Run 5 is open when every process dies.

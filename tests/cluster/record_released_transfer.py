@@ -18,6 +18,7 @@ def take_runs(cluster):
     process dies, with pruned blocks, then transferred ones, then some that are neither."""
     transfer = ["transfer", cluster.directory / "tier-0", "--config", cluster.config_path, "--run"]
     prune = ["--prune", "--redundant"]
+    cluster.call("format", "--destination", cluster.directory / "tier-0")
     cluster.up(SETTINGS)
     for run in (1, 2, 3, 4):
         cluster.control("start")

@@ -10,7 +10,9 @@ its five runs. A build of commit 92b5397 made data/release-92b5397.tar.xz, which
 destination, with record_released_transfer.py. A build of commit 96d4b4e made
 data/release-96d4b4e.tar.xz and data/transfer-96d4b4e.tar.xz with the same two programs. A build of
 commit 35c09291 made data/release-35c09291.tar.xz and data/transfer-35c09291.tar.xz with them, and
-data/faults-35c09291.tar.xz with record_released_faults.py, which lists its four runs. Never
+data/faults-35c09291.tar.xz with record_released_faults.py, which lists its four runs. A checkout of
+commit b35095bc made data/release-b35095bc.tar.xz and data/transfer-b35095bc.tar.xz, and
+data/raw-b35095bc.tar.xz with record_released_raw.py, which lists its three runs. Never
 regenerate an archive with a later build.
 """
 
@@ -26,6 +28,7 @@ import pytest
 
 from harness import BINARY, count_decided, wait_until
 from record_released_faults import SETTINGS as FAULT_SETTINGS
+from record_released_raw import SETTINGS as RAW_SETTINGS, query_stopped_runs
 from record_released_transfer import SETTINGS as TRANSFER_SETTINGS
 from transfer_support import take_run
 from test_udp_detector import stop_run
@@ -92,7 +95,7 @@ def test_continue_from_released_archives_alone(released_cluster):
 
 # Of run 3: `recorded_fraction` times `offered`, in the audit by a build of commit 96d4b4e or later.
 FIRST_MASKED_EVENTS = {"release-cbf6d5c.tar.xz": 268, "release-96d4b4e.tar.xz": 267,
-                       "release-35c09291.tar.xz": 263}
+                       "release-35c09291.tar.xz": 263, "release-b35095bc.tar.xz": 262}
 
 
 @pytest.fixture(params=FIRST_MASKED_EVENTS)
@@ -174,7 +177,7 @@ def test_transfer_and_retire_runs_of_a_release_without_transfer(five_runs):
 
 
 @pytest.fixture(params=["release-92b5397.tar.xz", "transfer-96d4b4e.tar.xz",
-                        "transfer-35c09291.tar.xz"])
+                        "transfer-35c09291.tar.xz", "transfer-b35095bc.tar.xz"])
 def transferred_runs(cluster, request):
     with tarfile.open(ARCHIVE.with_name(request.param)) as archive:
         archive.extractall(cluster.directory)
@@ -203,16 +206,18 @@ def test_repeat_released_answers_for_transferred_runs(transferred_runs):
 
 def test_mark_continued_directories_so_that_released_builds_refuse_them(transferred_runs):
     cluster = transferred_runs
-    labels = {path: path.read_text().removesuffix("ledger version 5\n")
+    labels = {path: path.read_text().partition("ledger version")[0]
               for path in cluster.data_directory.glob("*/identity")}
+    suffixes = {path: "\n" if "\ndisk " in path.read_text() else " adopted\n" for path in labels}
     assert {path.parent.name.split("-")[0] for path in labels} == {"trigger", "storage", "etcd"}
     cluster.up(TRANSFER_SETTINGS)
     cluster.down()
-    # Those builds start only if the file has nothing but their label and, in 35c09291, a ledger
-    # version of at most 5.
+    # Those builds start only if the file has nothing but their label or, from 35c09291 on, a ledger
+    # version of at most 6.
     for path, label in labels.items():
-        assert re.fullmatch(re.escape(label) + r"ledger version ([6-9]|\d\d+)\ndisk \w+ adopted\n",
-                            path.read_text())
+        assert re.fullmatch(
+            re.escape(label) + r"ledger version ([7-9]|\d\d+)\ndisk \w+" + suffixes[path],
+            path.read_text())
 
 
 @pytest.mark.parametrize("five_runs", ["release-cbf6d5c.tar.xz"], indirect=True)
@@ -396,3 +401,52 @@ def test_read_no_released_trigger_file_of_another_cluster(faulty_runs):
     with tarfile.open(ARCHIVE.with_name("release-96d4b4e.tar.xz")) as archive:
         archive.extractall(faulty_runs.directory / "other")
     assert list_events_with_times(faulty_runs, faulty_runs.directory / "other/data/trigger-0") == []
+
+
+@pytest.fixture
+def raw_runs(cluster):
+    with tarfile.open(ARCHIVE.with_name("raw-b35095bc.tar.xz")) as archive:
+        archive.extractall(cluster.directory)
+    return cluster
+
+
+def check_raw_runs(cluster):
+    for name, output in query_stopped_runs(cluster):
+        expected = (cluster.directory / "answers" / name).read_text()
+        if name.startswith("audit"):
+            report = json.loads(expected)
+            assert report["audit"]["raw_fragments"] > 0
+            del report["audit"]["ledger_entries"]
+            check_contains(json.loads(output), report)
+        else:
+            assert output == expected, name
+
+
+def test_repeat_released_answers_for_raw_fragments_and_an_aggregator(raw_runs):
+    check_raw_runs(raw_runs)
+    assert (raw_runs.call("outcomes", raw_runs.data_directory, "--run", 3).stdout
+            == read_answer(raw_runs, "outcomes", 3))
+    audit_runs(raw_runs, "--run", 1, "--transferred", raw_runs.directory / "tier-0")
+
+
+def test_continue_released_checkpoint_with_its_prescale_and_mask(raw_runs):
+    cluster = raw_runs
+    cluster.up(RAW_SETTINGS)
+    assert not cluster.wait_for_status(lambda status: status["settled"])["menu"]["unapplied_edit"]
+    take_run(cluster, 100)
+    check_raw_runs(cluster)
+    destination = cluster.directory / "tier-0"
+    options = ["--config", cluster.config_path, "--drop-raw-data", *PRUNE_AND_RETIRE]
+    assert "run=3 is retired" in cluster.call("transfer", destination, *options).stdout
+    cluster.down()
+    cluster.audit()
+    report = json.loads(cluster.call("audit", destination, "--json").stdout)
+    assert [run["run"] for run in report["runs"]] == [1, 2, 3, 4]
+    assert list(report["runs"][-1]["missing_sources"]) == ["3"]
+    assert (talvik.Run(destination, 4).load_path_counts()["prescale"][:, 0] == 4).all()
+    assert (cluster.call("dump", "--raw", destination, "--run", 2).stdout
+            == read_answer(cluster, "raw", 2))
+    released = list(csv.DictReader(read_answer(cluster, "outcomes", 3).splitlines()))
+    continued = cluster.call("outcomes", destination, "--run", 3).stdout.splitlines()
+    outcomes = {row["event"]: row["outcome"] for row in csv.DictReader(continued)}
+    assert released and all(outcomes[row["event"]] == row["outcome"] for row in released)
