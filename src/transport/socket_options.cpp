@@ -24,6 +24,8 @@ constexpr int kManagerPairUserTimeoutMs = 10'000;
 // A filter sends no keepalive probe to a readout, so it would not learn that the readout has given
 // up on their handshake or on its FIN. After a partition, the filter's own timeout applies.
 constexpr int kReadoutToFilterUserTimeoutMs = 30'000;
+// Bounds the queue on a readout's link through which its responses still reach the filters.
+constexpr int kExtendedUserTimeoutMs = 120'000;
 // Leaves time for two probes within kStorageUserTimeoutMs.
 constexpr int kMaxDialerKeepaliveSeconds = 8;
 constexpr int kCleanupKeepaliveSeconds = 60;
@@ -84,6 +86,19 @@ SendState read_send_state(int socket) {
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return {info.tcpi_notsent_bytes, 1ms * info.tcpi_last_data_sent};
+}
+
+void extend_user_timeout(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kExtendedUserTimeoutMs);
+}
+
+std::optional<Duration> read_acknowledgement_silence(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Data stays unsent if the local route or link is down.
+  if (info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0) return std::nullopt;
+  return 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
 }
 
 std::optional<Duration> read_min_round_trip(int socket) {

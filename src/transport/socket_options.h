@@ -23,6 +23,13 @@ std::optional<Duration> read_min_round_trip(int socket);
 /// the role of the dialer.
 void set_peer_options(int socket, Role local, Role remote, size_t dialer_count = 1);
 
+/// For a filter's connection to a readout, after its handshake. A StallDetector takes over from
+/// the short user timeout.
+void extend_user_timeout(int socket);
+
+/// Returns the time since the last segment arrived, if `socket` has unacknowledged data.
+std::optional<Duration> read_acknowledgement_silence(int socket);
+
 struct SendState {
   size_t unsent_size = 0;  ///< In the socket's buffer.
   Duration idle_time{};    ///< Since data last left.

@@ -62,6 +62,7 @@ void TcpTransport::Connection::handle_events(uint32_t events, Time now) {
   if (connecting_) {
     finish_dial();
     if ((events & (EPOLLERR | EPOLLHUP)) != 0) return close();
+    if (!replace_stalled_connection(now)) return cancel_dial();
     owner_.get_dial_queue(peer_.role).handle_answer(peer_.index, now);
     set_delayed_acknowledgements(socket_.get(), true);
     // A partition that begins during the handshake must not be prolonged by TCP's backoff.
@@ -108,6 +109,10 @@ void TcpTransport::Connection::send(MessageType type, ByteView body,
   const size_t limit = peer_.role == Role::kStorage ? kMaxQueuedBatchSize : kMaxQueuedSize;
   if (queue_limit_.is_exceeded(writer_.get_queued_size(), limit, owner_.poll_time_))
     return close_with_warning(kSlowReaderCause);
+  if (receives_fragments() && !handshake_) {
+    stall_detector_.handle_send(type != MessageType::kKeepalive);
+    owner_.schedule_stall_check();
+  }
   size_t payload_size = 0;
   for (const ByteView part : payload) payload_size += part.size();
   is_sending_payload_ |= payload_size > 0;
@@ -203,6 +208,30 @@ void TcpTransport::Connection::cancel_dial() {
   close();
 }
 
+bool TcpTransport::Connection::check_stall(Time now) {
+  const bool is_stalled =
+      stall_detector_.needs_check() && stall_detector_.check_socket(socket_.get(), now);
+  if (is_stalled && !is_stalled_ && !stall_detector_.awaits_answer()) {
+    close();  // No response would be lost, and an idle filter has no other way to notice.
+  } else if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
+    DialQueue& queue = owner_.get_dial_queue(peer_.role);
+    is_stalled ? queue.handle_failure(peer_.index, 0s, now) : queue.handle_connect(peer_.index);
+    if (!is_stalled) finish_dial();
+  }
+  return stall_detector_.needs_check();
+}
+
+// On a slow link, the old connection's acknowledgements precede the answer to this dial. After a
+// partition they follow it, because of TCP's backoff. Returns false if that connection works.
+bool TcpTransport::Connection::replace_stalled_connection(Time now) {
+  Connection* previous = receives_fragments() ? owner_.find_connection(peer_) : nullptr;
+  if (previous == nullptr) return true;
+  previous->check_stall(now);
+  previous->is_stalled_ ? previous->close()
+                        : owner_.get_dial_queue(peer_.role).handle_connect(peer_.index);
+  return previous->is_stalled_;
+}
+
 int TcpTransport::Connection::detach(Time now) {
   const bool is_refused = handshake_ && handshake_->is_refused();
   if (handshake_) {
@@ -212,7 +241,7 @@ int TcpTransport::Connection::detach(Time now) {
     owner_.node_->handle_disconnect(peer_, now);
     owner_.has_lost_manager_ |= peer_.role == Role::kManager;
   }
-  if (dialed_ && !is_cancelled_) {
+  if (dialed_ && !is_cancelled_ && !is_stalled_) {
     owner_.get_dial_queue(peer_.role)
         .handle_failure(peer_.index, is_refused ? kRefusalRedialDelay : 0s, now);
   }
@@ -250,6 +279,7 @@ bool TcpTransport::Connection::delegate_payload(PayloadReader& payload) {
 
 bool TcpTransport::Connection::handle_frame(const FrameHeader& header, ByteView body) {
   if (!handshake_) {
+    stall_detector_.handle_frame();
     if (header.type == MessageType::kKeepalive) return decode<Keepalive>(body).has_value();
     if (header.type == MessageType::kDatagramOffer) return accept_datagram_offer(body);
     // The process may have stalled before its read. With the time from before that, a run time in
@@ -387,7 +417,10 @@ void TcpTransport::Connection::establish() {
   }
   peer.connection = this;
   peer.version = version_;
-  if (receives_fragments()) peer.round_trip = read_min_round_trip(socket_.get());
+  if (receives_fragments()) {
+    peer.round_trip = read_min_round_trip(socket_.get());
+    extend_user_timeout(socket_.get());
+  }
   if (dialed_) {
     set_delayed_acknowledgements(socket_.get(), false);  // The last Hello has no answer.
     owner_.get_dial_queue(peer_.role).handle_connect(peer_.index);

@@ -4,6 +4,7 @@
 #include "transport/frame_writer.h"
 #include "transport/handshake.h"
 #include "transport/send_queue_limit.h"
+#include "transport/stall_detector.h"
 #include "transport/tcp_transport.h"
 
 namespace talvik {
@@ -31,6 +32,9 @@ class TcpTransport::Connection final : public FrameHandler {
   void expire_handshake();
   /// Closes an unanswered dial in favour of another one to the same peer.
   void cancel_dial();
+  /// For an established connection to a readout. While it stalls, the readout is dialed beside it.
+  /// Returns true if it must be called again after StallDetector::kCheckInterval.
+  bool check_stall(Time now);
   int get_socket() const { return socket_.get(); }
   const Build& get_peer_build() const { return peer_build_; }
   /// Tells the node of the disconnection, and returns the key of this connection.
@@ -49,6 +53,7 @@ class TcpTransport::Connection final : public FrameHandler {
   void run_operation(const auto& operation);
   void apply_peer_options();
   void finish_dial();
+  bool replace_stalled_connection(Time now);
   void schedule_flush();
   void receive();
   void move_to_thread(IoThread& thread);
@@ -62,7 +67,9 @@ class TcpTransport::Connection final : public FrameHandler {
   FrameReader reader_;
   FrameWriter writer_;
   SendQueueLimit queue_limit_;
-  size_t queued_size_ = 0;  // This connection's part of the owner's.
+  StallDetector stall_detector_;
+  bool is_stalled_ = false;  // The DialQueue has it as failed.
+  size_t queued_size_ = 0;   // This connection's part of the owner's.
   bool has_waiting_sender_ = false;
   bool is_sending_payload_ = false;
   Time send_time_;                        // Of the last bytes of a payload.

@@ -298,11 +298,13 @@ Time TcpTransport::poll(Time now) {
   }
   if (handshake_count_ > 0 && now >= handshake_check_time_) expire_handshakes(now);
   for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
+  if (now >= stall_check_time_) check_stalls(now);
   remove_closed_connections(now);
   if (std::exchange(has_lost_manager_, false)) check_manager_connections();
 
   Time deadline =
       std::min({dial_due_peers(now), send_keepalive(now), node_->advance(now), accept_retry_time_});
+  deadline = std::min(deadline, stall_check_time_);
   flush_connections();
   if (datagrams_) datagrams_->flush();
   for (const auto& thread : io_threads_) thread->flush();
@@ -345,6 +347,18 @@ Time TcpTransport::send_keepalive(Time now) {
   if (now >= peer.message_time + period / 8)
     send_frame(readout, MessageType::kKeepalive, encode(Keepalive{}), {});
   return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);
+}
+
+void TcpTransport::schedule_stall_check() {
+  stall_check_time_ = std::min(stall_check_time_, poll_time_ + StallDetector::kCheckInterval);
+}
+
+void TcpTransport::check_stalls(Time now) {
+  stall_check_time_ = kNever;
+  for (NodeId id{Role::kReadout}; id.index < count_nodes(id.role); ++id.index) {
+    Connection* connection = find_connection(id);
+    if (connection != nullptr && connection->check_stall(now)) schedule_stall_check();
+  }
 }
 
 // All control machines may have lost power together. Nothing else is sent to a standby, so its dead

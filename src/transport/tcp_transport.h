@@ -103,6 +103,8 @@ class TcpTransport final : public Transport {
   void accept_connections(Time now);
   DialQueue& get_dial_queue(Role role) { return dial_queues_.at(static_cast<size_t>(role)); }
   Time send_keepalive(Time now);
+  void schedule_stall_check();
+  void check_stalls(Time now);
   void check_manager_connections();
   Time dial_due_peers(Time now);
   void dial_peer(NodeId peer, Time now);
@@ -138,6 +140,7 @@ class TcpTransport final : public Transport {
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
   bool has_lost_manager_ = false;
+  Time stall_check_time_ = kNever;
   Time keepalive_time_;
   uint64_t keepalive_turn_ = draw_system_random();
   Time accept_retry_time_ = kNever;

@@ -19,8 +19,10 @@ class ContactProberTest : public testing::Test, public Transport {
   Time get_stale_datagram_time(NodeId peer) const override {
     return peer.index == 2 ? stale_time : Time{};
   }
+  Time get_payload_progress_time(NodeId /*peer*/, Time /*now*/) override { return progress_time; }
 
   std::vector<SourceId> probed_sources;
+  Time progress_time;
   Time stale_time;
   Time now = Time{} + 1h;
   Bytes bytes = Bytes(1 << 16);
@@ -46,6 +48,20 @@ TEST_F(ContactProberTest, count_echo_and_datagram_of_closed_connection_as_contac
 
   contacts = puller.probe_sources(puller.get_probe_deadline()).value_or(ReadoutContacts{});
   EXPECT_THAT(contacts.missed_sources, ElementsAre(0, 1, 2));
+}
+
+TEST_F(ContactProberTest, count_part_of_response_as_contact) {
+  puller.handle_connect(0);
+  puller.handle_status({.source_count = 4, .probed_sources = {0}});
+  puller.probe_sources(now);
+  progress_time = now + 1ms;
+  const auto list_reached_sources = [&] {
+    return puller.probe_sources(puller.get_probe_deadline())
+        .value_or(ReadoutContacts{})
+        .reached_sources;
+  };
+  EXPECT_THAT(list_reached_sources(), ElementsAre(0));
+  EXPECT_THAT(list_reached_sources(), ElementsAre());
 }
 
 TEST_F(ContactProberTest, block_on_missed_source_while_events_before_its_mask_need_it) {

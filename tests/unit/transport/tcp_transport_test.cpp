@@ -144,6 +144,20 @@ class TcpTransportTest : public testing::Test, protected LoopRunner {
     return Handshake(admission, receiver).create_greeting();
   }
 
+  /// Starts the dialer, and plays the listener's part of the handshake.
+  FileDescriptor accept_dialer(const FileDescriptor& server) {
+    start_dialer();
+    FileDescriptor connection = accept_connection(server);
+    const Bytes hello = encode_frame(MessageType::kHello, create_greeting(kListenerId, kDialerId));
+    write_bytes(connection, hello);
+    write_bytes(connection, hello);
+    wait_until([&] { return dialer->calls.size() == 1; });
+    set_delayed_acknowledgements(connection.get(), false);  // Leaves nothing to retransmit.
+    std::array<uint8_t, kMaxHelloSize> bytes{};
+    EXPECT_GT(recv(connection.get(), bytes.data(), bytes.size(), 0), 0);
+    return connection;
+  }
+
   /// Without a secret, the dialer's two Hello messages are equal.
   FileDescriptor open_connection(NodeId id = kDialerId) {
     FileDescriptor client = open_socket();
@@ -330,17 +344,38 @@ TEST_F(TcpTransportTest, connect_once_after_several_unanswered_dials) {
 
 TEST_F(TcpTransportTest, close_idle_connection_to_a_readout_that_has_vanished) {
   const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
-  start_dialer();
-  const FileDescriptor connection = accept_connection(server);
-  const Bytes hello = encode_frame(MessageType::kHello, create_greeting(kListenerId, kDialerId));
-  write_bytes(connection, hello);
-  write_bytes(connection, hello);
-  wait_until([&] { return dialer->calls.size() == 1; });
-  set_delayed_acknowledgements(connection.get(), false);  // Leaves nothing to retransmit.
-  std::array<uint8_t, kMaxHelloSize> bytes{};
-  EXPECT_GT(recv(connection.get(), bytes.data(), bytes.size(), 0), 0);
+  const FileDescriptor connection = accept_dialer(server);
   const PacketLoss loss(connection);
   wait_until([&] { return dialer->calls.size() == 2; });
+}
+
+TEST_F(TcpTransportTest, receive_response_of_a_readout_that_acknowledges_nothing_for_seconds) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  const FileDescriptor connection = accept_dialer(server);
+  const PacketLoss dial_loss(server);
+  {
+    const PacketLoss loss(connection);
+    dialer->transport.send_frame(kListenerId, kType, Bytes{1}, {});
+    const Time end_time = get_monotonic_time() + 3s;
+    wait_until([&] { return get_monotonic_time() > end_time; });
+  }
+  ASSERT_THAT(dialer->calls, ElementsAre("connect"));
+  write_bytes(connection, encode_frame(kType, Bytes{2}));
+  wait_until([&] { return !dialer->bodies.empty(); });
+  EXPECT_THAT(dialer->bodies, ElementsAre(Bytes{2}));
+}
+
+TEST_F(TcpTransportTest, replace_stalled_connection_to_a_readout_that_answers_a_dial) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  const FileDescriptor connection = accept_dialer(server);
+  const PacketLoss loss(connection);
+  dialer->transport.send_frame(kListenerId, kType, Bytes{1}, {});
+  const FileDescriptor replacement = accept_connection(server);
+  const Bytes hello = encode_frame(MessageType::kHello, create_greeting(kListenerId, kDialerId));
+  write_bytes(replacement, hello);
+  write_bytes(replacement, hello);
+  wait_until([&] { return dialer->calls.size() == 3; });
+  EXPECT_THAT(dialer->calls, ElementsAre("connect", "disconnect", "connect"));
 }
 
 TEST_F(TcpTransportTest, hide_keepalive_from_the_node) {

@@ -21,10 +21,11 @@ std::optional<ReadoutContacts> ContactProber::advance(Time now) {
   for (const SourceId source : sources_) {
     const auto [probe, is_first] = probes_.try_emplace(source);
     if (!is_first) {
-      // Seconds of responses on a slow link close the connections, and delay every new handshake.
-      const bool is_reached =
-          std::exchange(probe->second.is_answered, false) ||
-          transport_.get_stale_datagram_time(tracker_.get_layout().get_peer(source)) > start_time;
+      // On a slow link, a response can take seconds, and an echo can wait behind those of the farm.
+      const NodeId readout = tracker_.get_layout().get_peer(source);
+      const bool is_reached = std::exchange(probe->second.is_answered, false) ||
+                              transport_.get_payload_progress_time(readout, now) > start_time ||
+                              transport_.get_stale_datagram_time(readout) > start_time;
       (is_reached ? contacts.reached_sources : contacts.missed_sources).push_back(source);
       probe->second.miss_count = is_reached ? 0 : probe->second.miss_count + 1;
     }

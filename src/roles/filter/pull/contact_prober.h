@@ -14,7 +14,7 @@ namespace talvik {
 class ContactProber {
  public:
   /// The references must outlive the prober.
-  ContactProber(const Transport& transport, RequestTracker& tracker)
+  ContactProber(Transport& transport, RequestTracker& tracker)
       : transport_(transport), tracker_(tracker) {}
 
   void set_filter_count(uint16_t count) { interval_ = get_contact_probe_interval(count); }
@@ -48,7 +48,7 @@ class ContactProber {
     uint64_t miss_count = 0;   // Of the consecutive intervals before it.
   };
 
-  const Transport& transport_;
+  Transport& transport_;
   RequestTracker& tracker_;
   Duration interval_ = get_contact_probe_interval(1);
   std::vector<SourceId> sources_;
