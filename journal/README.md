@@ -43,6 +43,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [failed-sources](failed-sources.md): Stopping the trigger for a failed source
 - [automatic-resync](automatic-resync.md): Resynchronizing without an operator, and the recorded fraction
 - [stragglers](stragglers.md): Stragglers: wait in the readouts, without a credit
+- [mask-start](mask-start.md): Where a mask begins
 - [mask-rule](mask-rule.md): Triggers that fire for a source that cannot take them
 
 ## Event building and the network

@@ -5,7 +5,7 @@
 | Lead | Result |
 |---|---|
 | Test triggers for a partial source make events of a second failed source incomplete | Real, and [fixed](new-test-triggers-for-two-sources.md) |
-| `handle_pending_request` gives up a source for a whole assignment | Real, and a [known issue](../../docs/known-issues.md#loss-of-data). A readout answers no part of a request whose last event is pending, so a fix changes the pull protocol |
+| `handle_pending_request` gives up a source for a whole assignment | Real, and [fixed](down-source-given-up-for-whole-assignment.md) |
 | A cold start does not wait for a node whose retirement is incomplete | Real, and [fixed](new-cold-start-ignores-retiring-node.md) |
 | `check_retirements` takes a node that still fetches the ledger as healthy | Obsolete. It is only a first check. The manager defers the retirement until every other node has compared the whole ledger with its disk (`may_retire`), and nothing deletes the retired node's ledger |
 | No retirement waits for the summaries of retired runs | Obsolete. A node reports no `checked_sequence` until `has_checked_summaries` |

@@ -39,8 +39,11 @@ struct FragmentRequest {
   uint16_t source_offset = 0;
   /// The response may append the fragments of up to this many following sources of the process.
   uint16_t appended_count = 0;
+  /// The ledger has the source as down, which a readout that the manager misses does not know. Its
+  /// pending fragments then count as lost.
+  bool is_source_down = false;
   TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times, ranges,
-                source_offset, appended_count)
+                source_offset, appended_count, is_source_down)
 };
 
 /// Readout to filter. On the connection, one message answers a request. As datagrams, there is one
@@ -77,7 +80,8 @@ struct PullProbe {
   static constexpr MessageType kType = MessageType::kPullProbe;
   RequestId id = 0;
   uint16_t source_offset = 0;
-  TALVIK_FIELDS(id, source_offset)
+  bool is_source_down = false;  ///< As in FragmentRequest, for the filter's requests that wait.
+  TALVIK_FIELDS(id, source_offset, is_source_down)
 };
 
 struct PullEcho {

@@ -64,10 +64,12 @@ struct ReadoutStatus {
   bool has_raw_tail = false;  ///< The count of `run` is final, and raw fragments are uncommitted.
   uint64_t outage_bytes =
       0;  ///< The part of `held_bytes` by which an outage has raised the capacity.
+  EventNumber held_end = 0;  ///< It holds no fragment of this or a later event.
+  Duration manager_time{};   ///< ManagerStatus::send_time of the last one that it has received.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
                 counters, capacity_end, is_source_silent, sample_result, resync_count, health,
                 plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail,
-                outage_bytes)
+                outage_bytes, held_end, manager_time)
 };
 
 }  // namespace talvik

@@ -1031,6 +1031,9 @@ TEST_P(EvidenceRace, MaskNoSourceForFragmentsOfReplacedTriggers) {
   cluster->start_node(kTriggerId);
   const RecoveryChecker& recovery = cluster->get_checker().get_recovery();
   wait_for("it is masked", [&] { return recovery.has_automatic_mask(0); });
+  wait_for("a trigger is replaced", [&] {
+    return std::ranges::any_of(cluster->get_run().events, &EventHistory::is_replaced);
+  });
   network.unblock_link(kTriggerId, kReadout0);
   wait_for("it is up", [&] { return cluster->get_checker().get_events().get_down_sources() == 0; });
   execute_command(*cluster, {Command::kUnmask, kReadout0});

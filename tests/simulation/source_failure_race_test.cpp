@@ -843,6 +843,90 @@ TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfMaskOfOperator) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfMaskAfterStallOfLog) {
+  start_hardware({kLargeBuffers});
+  command_filters(Command::kDrain);
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(500ms);
+  const EventNumber held_end = get_next_event();
+  simulator.run_for(5ms);
+  cluster->submit_command({Command::kMask, kReadout1});
+  set_log_fault(LogFault::kNone);
+  expect_mask_after_backlog(held_end);
+  finish_test();
+}
+
+// With an odd seed, the command does not wait for the end of the outage.
+TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfMaskWhileTriggerNodeHangs) {
+  start_hardware({kLargeBuffers});
+  command_filters(Command::kDrain);
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(500ms);
+  const EventNumber held_end = get_next_event();
+  simulator.run_for(5ms);
+  cluster->submit_command({Command::kMask, kReadout1});
+  simulator.run_for(GetParam() % 2 == 0 ? 500ms : 3600ms);
+  EXPECT_EQ(cluster->has_pending_commands(), GetParam() % 2 == 0);
+  cluster->get_process(kTriggerId).resume();
+  expect_mask_after_backlog(held_end);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfMaskBeforeFirstReportToNewManager) {
+  start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
+  const EventNumber held_end = create_backlog();
+  cluster->get_process(kReadout1).pause();
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  cluster->submit_command({Command::kMask, kReadout1});
+  simulator.run_for(450ms);
+  cluster->get_process(kReadout1).resume();
+  expect_mask_after_backlog(held_end);
+  finish_test();
+}
+
+// With an odd seed, an operator masks the source.
+TEST_P(SourceFailureRace, KeepEventsSinceLastReportOutOfMask) {
+  const bool is_automatic = GetParam() % 2 == 0;
+  start_hardware({fmt::format("fragments.required={}", !is_automatic), "manager.source_timeout=3s",
+                  kLargeBuffers});
+  command_filters(Command::kDrain);
+  set_blocked(Role::kManager, true);
+  run_into_step(200ms, 100ms);
+  const EventNumber held_end = get_next_event();
+  if (!is_automatic) execute_command(*cluster, {Command::kMask, kReadout1});
+  wait_for("the source is down", [&] { return get_status().readouts[1].down; });
+  expect_mask_after_backlog(held_end);
+  set_blocked(Role::kManager, false);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfAutomaticMaskWhileTriggerNodeHangs) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=1s", kLargeBuffers});
+  command_filters(Command::kDrain);
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(500ms);
+  const EventNumber held_end = get_next_event();
+  simulator.run_for(5ms);
+  set_blocked(Role::kManager, true);
+  simulator.run_for(2s);
+  cluster->get_process(kTriggerId).resume();
+  expect_mask_after_backlog(held_end);
+  set_blocked(Role::kManager, false);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, MaskBacklogOfDeadReadoutWithinOneSecond) {
+  start_hardware({kLargeBuffers, "manager.source_timeout=30s"});
+  create_backlog();
+  cluster->stop_node(kReadout1, StopMode::kLostBuffer);
+  const Duration start_time = simulator.get_time();
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  EXPECT_LT(simulator.get_time() - start_time, 1s);
+  EXPECT_TRUE(cluster->get_checker().get_events().is_masked(1, cluster->get_run().decided_below));
+  cluster->start_node(kReadout1);
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, BuildBacklogBeforeMaskOnTheOnlyFilterThatReachesTheReadout) {
   start_hardware({"fragments.required=false", "manager.source_timeout=5s", "cluster.filters=7",
                   "trigger.rate=500Hz", kLargeBuffers});

@@ -55,6 +55,8 @@ class FragmentBuffer {
   }
   /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
+  /// It holds no fragment of this or a later event.
+  EventNumber get_held_end() const { return index_.get_end_event(); }
   EventNumber get_gap_end() const { return gaps_.get_gap_end(); }
   EventNumber get_capacity_end() const { return limits_.get_capacity_end(); }
   EventNumber get_credit_limit() const { return limits_.get_credit_limit(); }

@@ -526,6 +526,8 @@ Time Readout::send_status_if_due(Time now) {
   counters_.load = load_meter_.get_load();
   status_.run = buffer_->get_run();
   status_.resolved_below = buffer_->get_resolved_below();
+  status_.held_end = buffer_->get_held_end();
+  status_.manager_time = manager_.get_status().send_time;
   has_reported_lag_ =
       status_.resolved_below < std::exchange(status_fired_end_, manager_.get_status().fired_end);
   status_.capacity_end = capacity_end;

@@ -112,14 +112,30 @@ void RequestServer::answer_waiting_requests() {
   while (!waiting_requests_.empty()) {
     const auto [run, event] = waiting_requests_.begin()->first;
     if (store_.find_fragment(run, event, std::nullopt).state == FragmentLookup::kPending) return;
-    Request request = std::move(waiting_requests_.extract(waiting_requests_.begin()).mapped());
-    request.has_waited = true;
-    if (request.is_datagram || !defer_message(request.filter, request)) serve_request(request);
+    answer_waiting_request(
+        std::move(waiting_requests_.extract(waiting_requests_.begin()).mapped()));
+  }
+}
+
+void RequestServer::answer_waiting_request(Request request) {
+  request.has_waited = true;
+  if (request.is_datagram || !defer_message(request.filter, request)) serve_request(request);
+}
+
+// `filter` has learned that the source is down.
+void RequestServer::end_waiting_requests(NodeId filter) {
+  for (auto entry = waiting_requests_.begin(); entry != waiting_requests_.end();) {
+    const auto current = entry++;
+    if (current->second.filter != filter) continue;
+    Request request = std::move(waiting_requests_.extract(current).mapped());
+    request.message.is_source_down = true;
+    answer_waiting_request(std::move(request));
   }
 }
 
 void RequestServer::handle_probe(NodeId filter, const PullProbe& probe, Delivery delivery,
                                  Time now) {
+  if (probe.is_source_down) end_waiting_requests(filter);
   PullEcho echo{.id = probe.id, .source_offset = probe.source_offset};
   for (auto entry = waiting_requests_.rbegin(); entry != waiting_requests_.rend(); ++entry) {
     const auto& [key, request] = *entry;
@@ -146,7 +162,7 @@ bool RequestServer::serve_request(const Request& request) {
                             .gap_end = store_.get_gap_end(message.run),
                             .id = message.id,
                             .has_waited = request.has_waited,
-                            .is_source_down = store_.is_source_down(),
+                            .is_source_down = message.is_source_down || store_.is_source_down(),
                             .source_offset = message.source_offset};
   const std::optional<EventNumber> pending_event = collect_fragments(request, response);
   if (pending_event) {
@@ -205,12 +221,14 @@ std::optional<EventNumber> RequestServer::collect_fragments(const Request& reque
   const size_t max_size = get_max_size(message);
   response_parts_.clear();
   placeholders_.clear();
-  if (find_fragment(message, message.events.count - 1).state == FragmentLookup::kPending) {
+  const auto is_awaited = [&](FragmentLookup::State state) {
+    return state == FragmentLookup::kPending && !response.is_source_down;
+  };
+  if (is_awaited(find_fragment(message, message.events.count - 1).state))
     return message.events.get_end() - 1;
-  }
   for (uint32_t index = 0; index < message.events.count; ++index) {
     auto [state, fragment] = find_fragment(message, index);
-    if (state == FragmentLookup::kPending) return message.events.first + index;
+    if (is_awaited(state)) return message.events.first + index;
     if (state != FragmentLookup::kHeld) {
       fragment = add_placeholder(
           message, index, state == FragmentLookup::kReleased ? kFragmentReleased : kFragmentLost);

@@ -49,6 +49,8 @@ class RequestServer {
   bool defer_message(NodeId filter, const auto& message);
   void handle_request(const Request& request, Time now);
   void handle_probe(NodeId filter, const PullProbe& probe, Delivery delivery, Time now);
+  void answer_waiting_request(Request request);
+  void end_waiting_requests(NodeId filter);
   FragmentLookup find_fragment(const FragmentRequest& request, uint32_t index) const;
   bool serve_request(const Request& request);
   void send_range(NodeId filter, FragmentResponse response, PayloadRange range);

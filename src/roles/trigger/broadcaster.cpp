@@ -67,6 +67,8 @@ void Broadcaster::set_progress(EventNumber sendable_end, EventNumber position,
 }
 
 void Broadcaster::exclude_sources(const ManagerStatus& status) {
+  // A readout that has left the cluster file never connects, but an open run still needs it.
+  links_.resize(std::max(settings_.source_count, status.source_count));
   for (size_t source = 0; source < links_.size(); ++source) {
     Link& link = links_[source];
     link.down =

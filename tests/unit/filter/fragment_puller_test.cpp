@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/filter/pull_model.h"
@@ -326,13 +325,24 @@ TEST(FragmentPullerTest, wait_at_one_readout_while_all_fragments_are_pending) {
   EXPECT_EQ(model.built_count, 1);
 }
 
-// Expected failure: a readout answers no part of a request whose last event is pending.
 TEST(FragmentPullerTest, keep_held_fragments_of_down_source_whose_last_event_is_pending) {
   PullModel model({.source_count = 8, .block_events = 4});
   model.serve_only_backlog(kStraggler);
   model.get_source(kStraggler).pending_from = 3;
   model.build_block();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(model.missing_fragment_count, 1), "missing_fragment_count");
+  EXPECT_EQ(model.missing_fragment_count, 1);
+}
+
+TEST(FragmentPullerTest, keep_held_fragments_if_source_goes_down_while_request_waits) {
+  PullModel model({.source_count = 8, .block_events = 4});
+  model.get_source(kStraggler).pending_from = 3;
+  model.assign_block();
+  model.run_for(500ms);
+  ASSERT_EQ(model.built_count, 0);
+  model.serve_only_backlog(kStraggler);
+  model.run_for(500ms);
+  EXPECT_EQ(model.built_count, 1);
+  EXPECT_EQ(model.missing_fragment_count, 1);
 }
 
 TEST(FragmentPullerTest, name_silent_source_promptly_and_recover_with_it) {

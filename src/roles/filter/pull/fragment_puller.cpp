@@ -201,6 +201,11 @@ void FragmentPuller::handle_status(const ManagerStatus& status) {
     sources_[source].serves_only_backlog =
         std::ranges::binary_search(status.serving_sources, source) &&
         std::ranges::binary_search(status.probed_sources, source);
+    // A stalled connection stays open, and its response would hold memory that later blocks need.
+    if ((sources_[source].is_down || sources_[source].is_unneeded) &&
+        tracker_.is_receiving(source) && !tracker_.is_reachable(source)) {
+      transport_.disconnect(layout_.get_peer(source));
+    }
   }
   prober_.set_sources(status.probed_sources);
   handle_reachability_change();
@@ -256,7 +261,6 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
-  if (is_pending) handle_pending_request(request);
   if ((is_pending || is_straggler(pull.source, now)) && progress.awaited_sources.empty())
     progress.awaited_sources = {pull.source};
   add_unsent_pull(progress, std::move(pull));
@@ -309,14 +313,9 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
   add_unsent_pull(attempt->pull, std::move(pull));
 }
 
-// A readout that the manager misses does not know that its source is down, and so would wait.
-bool FragmentPuller::handle_pending_request(const PullRequest& request) {
+bool FragmentPuller::needs_only_appended_sources(const PullRequest& request) const {
   const std::shared_ptr<Attempt> attempt = find_attempt(request);
-  if (!attempt) return false;
-  const SourceId source = request.pull.source;
-  if (sources_[source].serves_only_backlog)
-    attempt->builder->abandon_source(source, MissingReason::kDown);
-  return find_unresolved_source(*attempt, request.pull) > source;
+  return attempt && find_unresolved_source(*attempt, request.pull) > request.pull.source;
 }
 
 Time FragmentPuller::advance(Time now) {

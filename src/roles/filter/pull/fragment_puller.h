@@ -70,7 +70,10 @@ class FragmentPuller final : private RequestTracker::Listener {
 
   void handle_answer(PullRequest request, const FragmentResponse& response, Time now) override;
   void handle_lost_request(PullRequest request) override;
-  bool handle_pending_request(const PullRequest& request) override;
+  bool needs_only_appended_sources(const PullRequest& request) const override;
+  bool is_source_down(SourceId source) const override {
+    return sources_[source].serves_only_backlog;
+  }
   void handle_stalled_connection() override { sample_bytes_ = 2 * window_.get_size(); }
   void handle_reachability_change() override;
   void add_size_sample(SourceId source, size_t size, uint32_t event_count);

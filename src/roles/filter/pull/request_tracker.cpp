@@ -118,7 +118,8 @@ void RequestTracker::send_request(PullRequest request, uint32_t max_bytes, Paylo
                                   {trigger_times.begin(), trigger_times.end()},
                                   std::move(ranges),
                                   layout_.get_offset(source),
-                                  request.pull.appended_count},
+                                  request.pull.appended_count,
+                                  listener_.is_source_down(source)},
                   {}, get_delivery(request.is_datagram));
   ++counters_.requests;
   SourceTrace& trace = request.pull.trace;
@@ -279,8 +280,8 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
     // A response that has begun may be arriving in the attempt's memory.
-    const bool should_repeat =
-        is_waiting && listener_.handle_pending_request(request) && request.pull.response.size == 0;
+    const bool should_repeat = is_waiting && listener_.needs_only_appended_sources(request) &&
+                               request.pull.response.size == 0;
     if (!request.is_datagram && frame.datagram && !is_waiting) {
       if (!echo_end_id) echo_end_id = next_id_;
       if (echo.id >= echo_end_id) {
@@ -426,8 +427,10 @@ void RequestTracker::send_contact_probe(SourceId source, bool prefers_datagram, 
 }
 
 void RequestTracker::send_probe(SourceId source, bool is_datagram) {
-  transport_.send(layout_.get_peer(source), PullProbe{next_id_++, layout_.get_offset(source)}, {},
-                  get_delivery(is_datagram));
+  transport_.send(
+      layout_.get_peer(source),
+      PullProbe{next_id_++, layout_.get_offset(source), listener_.is_source_down(source)}, {},
+      get_delivery(is_datagram));
 }
 
 void RequestTracker::probe_channel(SourceId source, bool is_datagram, Time now) {

@@ -39,9 +39,11 @@ class RequestTracker {
     /// response has changed since its first part, `request.pull.response` has a size of 0.
     virtual void handle_answer(PullRequest request, const FragmentResponse& response, Time now) = 0;
     virtual void handle_lost_request(PullRequest request) = 0;
-    /// An echo says that the readout waits for a fragment before it answers `request`. Returns
-    /// true if the attempt needs only the appended sources, which must not wait for that fragment.
-    virtual bool handle_pending_request(const PullRequest& request) = 0;
+    /// True if the attempt needs only the appended sources of `request`, which must then not wait
+    /// for a fragment of its first source.
+    virtual bool needs_only_appended_sources(const PullRequest& request) const = 0;
+    /// See FragmentRequest::is_source_down.
+    virtual bool is_source_down(SourceId source) const = 0;
     /// A response on a connection is overtaken by two echoes, so it has probably lost a segment.
     virtual void handle_stalled_connection() = 0;
     /// The result of `is_reachable` has changed for some source.
@@ -64,6 +66,8 @@ class RequestTracker {
   /// False if the source is disconnected, or has left its probes unanswered for much longer than
   /// its last response took.
   bool is_reachable(SourceId source) const;
+  /// True if a response on the connection to `source` has begun, and so holds an attempt's memory.
+  bool is_receiving(SourceId source) const { return links_[source].receiver != nullptr; }
   /// Returns the oldest outstanding request of `attempt`, or null.
   const PullRequest* find_oldest_request(const Attempt& attempt) const;
   bool has_requests() const { return request_count_ > 0; }

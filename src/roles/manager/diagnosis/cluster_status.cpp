@@ -166,9 +166,13 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   status.trigger = trigger_.get_report(now);
   const EventNumber next_trigger =
       std::max(find_next_trigger(ledger_, trigger_.status), ledger_.first_event + status.triggered);
-  status.readouts.reserve(settings_.source_count);
+  // An open run keeps the sources of its start, whatever the cluster file says now.
+  const uint16_t source_count = ledger_.is_run_open()
+                                    ? std::max(settings_.source_count, ledger_.source_count)
+                                    : settings_.source_count;
+  status.readouts.reserve(source_count);
   status.filters.reserve(settings_.members.filter_count);
-  for (SourceId source = 0; source < settings_.source_count; ++source) {
+  for (SourceId source = 0; source < source_count; ++source) {
     const Duration lag = measure_fragment_lag(sources_, source, clock_, now);
     status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
                                ledger_.is_masked(source, next_trigger),

@@ -18,6 +18,10 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxDeferredCount = 16;
 constexpr size_t kMaxRefusalCount = 2048;
 
+bool may_end_mask(const Command& command) {
+  return command.kind == Command::kUnmask || (command.kind == Command::kMask && command.from_event);
+}
+
 Notice create_late_deletion_notice(const Command& command, Time commit_time) {
   return {.unix_time_ns = command.unix_time_ns,
           .kind = Notice::kDeletion,
@@ -31,7 +35,7 @@ Notice create_late_deletion_notice(const Command& command, Time commit_time) {
 
 }  // namespace
 
-CommandQueue::CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
+CommandQueue::CommandQueue(const ManagerSettings& settings, SourceMonitor& sources,
                            const LedgerState& ledger, MenuController& menus,
                            const ProcessDirectory& processes, HangPredicate is_hung)
     : settings_(settings),
@@ -97,7 +101,8 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
     first_time = std::min(first_time, now);
     const bool awaits_nodes =
         now < first_time + kReportTimeout && needs_absent_nodes(command, processes_, is_hung_, now);
-    if (handshake == kWaiting || awaits_nodes || !menus_.prepare_command(command)) {
+    if (handshake == kWaiting || awaits_nodes || !menus_.prepare_command(command) ||
+        awaits_mask_start(pending_.front(), trigger, now)) {
       defer_first();
       continue;
     }
@@ -125,14 +130,22 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
     is_first_in_flight_ = yields_next_entry_ = true;
     return true;
   }
-  const auto get_kind = [](const Pending& pending) { return pending.command.kind; };
   if (std::ranges::none_of(deferred_, &Command::sets_menu, &Pending::command))
     menus_.clear_candidate();
-  if (std::ranges::count(deferred_, Command::kUnmask, get_kind) == 0 &&
-      std::ranges::count(deferred_, Command::kMask, get_kind) == 0) {
-    unmask_.clear_request();
-  }
+  if (std::ranges::none_of(deferred_, may_end_mask, &Pending::command)) unmask_.clear_request();
   return false;
+}
+
+bool CommandQueue::awaits_mask_start(Pending& pending, const TriggerStatus& trigger, Time now) {
+  const Command& command = pending.command;
+  if (command.kind != Command::kMask || command.from_event || check_mask_target(command))
+    return false;
+  if (!pending.start_finder) {
+    pending.start_finder = std::make_unique<MaskStartFinder>(
+        ledger_, sources_, command.get_target_indices(), MaskStartFinder::Requester::kOperator);
+  }
+  pending.mask_start = pending.start_finder->find_start(trigger, now);
+  return !pending.mask_start && !pending.start_finder->has_timed_out();
 }
 
 CommandQueue::Pending* CommandQueue::find_request(uint64_t request_id) {
@@ -265,12 +278,24 @@ CommandQueue::Translation CommandQueue::change_state(std::initializer_list<RunSt
 
 CommandQueue::Translation CommandQueue::change_mask(const Command& command,
                                                     EventNumber triggered_end) const {
-  if (command.target.role != Role::kReadout ||
-      command.get_target_indices().back() >= settings_.source_count) {
-    return fmt::format("the readouts are 0 to {}", settings_.source_count - 1);
+  if (std::optional<std::string> reason = check_mask_target(command)) return *std::move(reason);
+  const Pending& pending = pending_.front();
+  if (pending.start_finder && !pending.mask_start) {
+    return "neither the readout nor the trigger reports which events have fired, so the mask could "
+           "discard fragments; repeat the command later, or set from_event";
   }
   return translate_mask_command(ledger_, command, triggered_end,
-                                sources_.find_mask_start(command.get_target_indices()));
+                                pending.mask_start.value_or(triggered_end));
+}
+
+// An open run keeps the sources of its start, whatever the cluster file says now.
+std::optional<std::string> CommandQueue::check_mask_target(const Command& command) const {
+  const uint16_t count = ledger_.is_run_open() ? ledger_.source_count : settings_.source_count;
+  if (command.target.role == Role::kReadout && command.get_target_indices().back() < count)
+    return std::nullopt;
+  return count == settings_.source_count
+             ? fmt::format("the readouts are 0 to {}", count - 1)
+             : fmt::format("the readouts of run {} are 0 to {}", ledger_.run, count - 1);
 }
 
 CommandQueue::Translation CommandQueue::change_drain(const Command& command) const {

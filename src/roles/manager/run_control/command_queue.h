@@ -7,7 +7,7 @@
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/menus/menu_controller.h"
 #include "roles/manager/restarts/upgrade_commands.h"
-#include "roles/manager/sources/source_monitor.h"
+#include "roles/manager/sources/mask_start_finder.h"
 #include "roles/manager/sources/unmask_handshake.h"
 #include "wire/command.h"
 
@@ -19,9 +19,8 @@ class CommandQueue {
   using Callback = std::function<void(CommandResult)>;
 
   /// The references must outlive the queue.
-  CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
-               const LedgerState& ledger, MenuController& menus, const ProcessDirectory& processes,
-               HangPredicate is_hung);
+  CommandQueue(const ManagerSettings& settings, SourceMonitor& sources, const LedgerState& ledger,
+               MenuController& menus, const ProcessDirectory& processes, HangPredicate is_hung);
 
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
@@ -44,6 +43,8 @@ class CommandQueue {
     bool is_committed = false;  // A `prescale` that waits for its luminosity block.
     bool is_prepared = false;   // An entry has announced this deletion.
     Time first_attempt_time = kNever;
+    std::unique_ptr<MaskStartFinder> start_finder;  // Of a mask without `from_event`.
+    std::optional<EventNumber> mask_start;          // Its latest result.
   };
   struct Refusal {
     uint64_t request_id = 0;
@@ -58,13 +59,15 @@ class CommandQueue {
   Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
   Translation change_mask(const Command& command, EventNumber triggered_end) const;
   Translation change_drain(const Command& command) const;
+  std::optional<std::string> check_mask_target(const Command& command) const;
+  bool awaits_mask_start(Pending& pending, const TriggerStatus& trigger, Time now);
   Pending* find_request(uint64_t request_id);
   void defer_first();
   void refuse_first(const std::string& reason);
   void answer_first(const CommandResult& result);
 
   const ManagerSettings& settings_;
-  const SourceMonitor& sources_;
+  SourceMonitor& sources_;
   const LedgerState& ledger_;
   MenuController& menus_;
   const ProcessDirectory& processes_;

@@ -28,7 +28,7 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
 
 /// Returns the records of a mask or unmask `command`, or the reason for its refusal. The events
 /// from `triggered_end` on fire within the credit of the sources of find_sources_to_unmask.
-/// `default_event` applies without `command.from_event`; see SourceMonitor::find_mask_start.
+/// `default_event` applies without `command.from_event`; see MaskStartFinder.
 std::variant<std::vector<LedgerRecord>, std::string> translate_mask_command(
     const LedgerState& ledger, const Command& command, EventNumber triggered_end,
     EventNumber default_event);

@@ -31,6 +31,10 @@ class SourceContacts {
   }
   /// True if no filter has reached the readout for `timeout`, and they have tried for half of it.
   bool is_missed_by_filters(Duration timeout, Time now) const;
+  /// True if the manager has missed the readout for `timeout`, and the filters have tried as long.
+  bool is_missed_by_all(Duration timeout, Time now) const {
+    return get_manager_silence(now) > timeout && miss_duration_ >= timeout;
+  }
   /// True if neither the manager nor any filter has reached the readout for `timeout`, or if it has
   /// reported for that long that its source has not started.
   bool has_failed(Duration timeout, Time now) const;

@@ -19,6 +19,16 @@ constexpr Duration kContactMargin = 200ms;
 // time between two changes of that list, each of which is sent to every filter.
 constexpr int kProbeDelayDivisor = 5;
 constexpr int kProbeUpdateDivisor = 10;
+// It exceeds the stall of a readout that costs no dead time.
+constexpr Duration kMinMissTimeout = 600ms;
+constexpr int kMinMissedProbeCount = 3;
+
+EventNumber find_held_end(const ReadoutStatus& status, RunNumber run) {
+  if (status.held_bytes == 0) return 0;
+  // A restarted readout serves its recovered fragments before the trigger has given it a position.
+  if (status.run != run) return SourceMonitor::kUnknownHeldEnd;
+  return std::max(status.resolved_below, status.held_end);
+}
 
 }  // namespace
 
@@ -45,8 +55,7 @@ void SourceMonitor::handle_status(SourceId source, const ReadoutStatus& status, 
   const uint64_t previous_bytes = state.status.mean_fragment_bytes;
   const bool stays_silent =
       status.run == state.status.run && status.is_source_silent && state.status.is_source_silent;
-  // A readout that has just restarted holds nothing.
-  if (!stays_silent) state.held_end = status.held_bytes > 0 ? status.resolved_below : 0;
+  if (!stays_silent) state.held_end = find_held_end(status, ledger_.run);
   state.update(status, now);
   state.fired_end = fired_end_;
   state.contacts.handle_status(status.run == ledger_.run && status.capacity_end == 0, now);
@@ -87,8 +96,7 @@ void SourceMonitor::handle_contacts(const ReadoutContacts& contacts, size_t resp
   const bool is_in_minority =
       silent_sources_.size() > report_times_.size() && 2 * responsive_filter_count < filter_count;
   for (const SourceId id : contacts.missed_sources) {
-    const bool is_confirmed =
-        !report_times_.empty() && std::ranges::binary_search(trigger_silent_sources_, id);
+    const bool is_confirmed = !report_times_.empty() && is_missed_by_trigger(id);
     if (is_relevant(id) && (!is_in_minority || is_confirmed))
       sources_[id].contacts.handle_filter_miss(
           get_contact_probe_interval(settings_.members.filter_count), now);
@@ -165,27 +173,14 @@ bool SourceMonitor::is_awaiting_first_status(SourceId source, Time now) const {
   return !sources_[source].status_time && now - start_time_ <= get_probe_delay();
 }
 
-EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
-  return may_serve_backlog(source, now) ? get_held_end(sources_[source]) : 0;
+void SourceMonitor::request_probes(SourceId source, Time now) {
+  sources_[source].probe_end_time = now + get_miss_timeout();
+  if (!std::ranges::binary_search(probed_sources_, source)) probe_update_time_ = {};
 }
 
-EventNumber SourceMonitor::get_held_end(const Source& state) const {
-  const bool is_reached = state.contacts.has_filter_contact_since_status();
-  // Without a report, only the readout's answers to the filters show what it holds.
-  if (state.status.run != ledger_.run) return is_reached ? fired_end_ : 0;
-  return state.connected || is_reached ? state.held_end : 0;
-}
-
-EventNumber SourceMonitor::find_mask_start(const IndexList& sources) const {
-  const EventNumber earliest = ledger_.get_decided_end();
-  const EventNumber latest = std::max(earliest, ledger_.reservation.issued_end);
-  EventNumber event = earliest;
-  for (const SourceId id : sources) {
-    if (ledger_.is_masked(id, latest)) return latest;
-    if (report_times_.contains(id) || sources_[id].contacts.has_filter_contact_since_status())
-      event = std::max(event, get_held_end(sources_[id]));
-  }
-  return std::min(event, latest);
+Duration SourceMonitor::get_miss_timeout() const {
+  return std::max(kMinMissTimeout, kMinMissedProbeCount *
+                                       get_contact_probe_interval(settings_.members.filter_count));
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
@@ -300,7 +295,7 @@ void SourceMonitor::update_probed_sources(Time now) {
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     SourceContacts& contacts = sources_[id].contacts;
     const bool may_serve = !ledger_.is_down(id) || is_needed(id);
-    const bool is_probed = has_backlog_before_mask(id) ||
+    const bool is_probed = has_backlog_before_mask(id) || now < sources_[id].probe_end_time ||
                            (may_serve && contacts.get_manager_silence(now) > get_probe_delay());
     if (is_probed) probed_sources_.push_back(id);
     if (!is_probed || !std::ranges::binary_search(previous_sources, id))
@@ -332,8 +327,7 @@ bool SourceMonitor::is_dispensable(SourceId source) const {
   size_t absent_count = 0;
   size_t group_count = 0;
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
-    if (is_masked(id) || silent_sources_.contains(id) ||
-        std::ranges::binary_search(trigger_silent_sources_, id)) {
+    if (is_masked(id) || silent_sources_.contains(id) || is_missed_by_trigger(id)) {
       ++absent_count;
       group_count += settings_.get_source_group(id).index == group.index ? 1 : 0;
     }
@@ -346,7 +340,6 @@ bool SourceMonitor::is_abandoned_by_filters(SourceId source, Time now) const {
          is_dispensable(source);
 }
 
-// To give up the backlog of a readout takes the same evidence as to declare it down.
 bool SourceMonitor::may_serve_backlog(SourceId source, Time now) const {
   const Source& state = sources_[source];
   const bool may_be_alive =

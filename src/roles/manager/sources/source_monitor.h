@@ -27,6 +27,9 @@ inline std::vector<SourceId> list_unneeded_sources(const LedgerState& ledger) {
 /// and only if the run has waited for no indispensable source within `source_timeout`.
 class SourceMonitor {
  public:
+  /// The readout may hold a fragment of every event that has fired.
+  static constexpr EventNumber kUnknownHeldEnd = UINT64_MAX;
+
   struct Progress {
     EventNumber available_below = 0;  ///< They have fired, and every required source has room.
     SourceId slowest_source = 0;
@@ -70,12 +73,24 @@ class SourceMonitor {
   bool needs_valid_fragment(SourceId source) const;
   /// True while this manager is too new to expect a report of `source`, and has none.
   bool is_awaiting_first_status(SourceId source, Time now) const;
-  /// Returns the event below which the readout of the failed `source` still serves the fragments
-  /// that arrived before the failure, or 0. It is an upper bound if only the filters reach it.
-  EventNumber get_held_end(SourceId source, Time now) const;
-  /// Returns the default first event of an operator's mask of `sources`. It moves no mask that has
-  /// begun, and covers no fragment that a responding readout holds.
-  EventNumber find_mask_start(const IndexList& sources) const;
+  /// Returns the end of the fragments that the readout of `source` held at its last report, or at
+  /// its first report of a silence that lasts. It may be kUnknownHeldEnd.
+  EventNumber get_held_end(SourceId source) const { return sources_[source].held_end; }
+  const SourceContacts& get_contacts(SourceId source) const { return sources_[source].contacts; }
+  /// False once there is as much evidence against the readout as it takes to declare it down.
+  bool may_serve_backlog(SourceId source, Time now) const;
+  bool is_report_overdue(SourceId source, Time now) const {
+    return !sources_[source].has_reported_within(get_overdue_time(), now);
+  }
+  /// False while the trigger itself is silent.
+  bool is_missed_by_trigger(SourceId source) const {
+    return std::ranges::binary_search(trigger_silent_sources_, source);
+  }
+  /// Makes the filters probe `source` from now on, for at least get_miss_timeout().
+  void request_probes(SourceId source, Time now);
+  /// If the filters' probes miss a readout for this long, every filter has tried, and the cause is
+  /// no brief stall.
+  Duration get_miss_timeout() const;
   /// True if a mask of `source` has begun, and earlier events still need that source.
   bool has_backlog_before_mask(SourceId source) const;
   /// False once a report of `source` is overdue, unless a filter reaches its readout.
@@ -91,7 +106,8 @@ class SourceMonitor {
 
  private:
   struct Source : PeerState<ReadoutStatus> {
-    EventNumber held_end = 0;  // Its last `resolved_below`, up to the first report of a silence.
+    EventNumber held_end = 0;
+    Time probe_end_time;  // See request_probes.
     SourceContacts contacts{Time{}};
     EventNumber fired_end = 0;          // At the time of its report.
     std::optional<Time> blocking_time;  // When it was last both indispensable and out of contact.
@@ -106,7 +122,6 @@ class SourceMonitor {
     bool operator==(const ProgressInputs&) const = default;
   };
 
-  EventNumber get_held_end(const Source& state) const;
   Duration get_overdue_time() const;
   Duration get_contact_timeout() const;
   Duration get_probe_delay() const;
@@ -120,7 +135,6 @@ class SourceMonitor {
   bool is_needed(SourceId source) const;
   bool is_dispensable(SourceId source) const;
   bool is_abandoned_by_filters(SourceId source, Time now) const;
-  bool may_serve_backlog(SourceId source, Time now) const;
   std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
   const ManagerSettings& settings_;

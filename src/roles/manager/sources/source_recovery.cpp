@@ -17,7 +17,7 @@ std::string_view describe_cause(SourceFailure::Cause cause) {
 }  // namespace
 
 SourceRecovery::SourceRecovery(const ManagerSettings& settings, const LedgerState& ledger,
-                               const SourceMonitor& sources, const UnmaskHandshake& operator_unmask,
+                               SourceMonitor& sources, const UnmaskHandshake& operator_unmask,
                                Time now)
     : settings_(settings),
       ledger_(ledger),
@@ -54,6 +54,7 @@ void SourceRecovery::handle_commit(const LedgerEntry& entry, Time now) {
 void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_time, Records& records,
                                   Time now) {
   const Step step{trigger, run_time, records, now, find_next_trigger(ledger_, trigger)};
+  MaskStarts mask_starts = std::exchange(mask_starts_, {});
   const IndexList recovered_sources = find_recovered_sources(step);
   if ((!ledger_.is_run_open() || trigger.finished) && collect_final_unmasks(step))
     return unmask_.clear_request();
@@ -62,16 +63,15 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
     return unmask_.clear_request();
   }
   const Failures failures = find_failures(step);
-  if (needs_trigger_count(failures, step)) return unmask_.clear_request();
   // After the last trigger, only a mask can still help: its events are selected instead of stored.
   if (!accepts_resync(ledger_.state) || trigger.finished) {
-    collect_masks(failures, step);
+    collect_masks(failures, std::move(mask_starts), step);
     return unmask_.clear_request();
   }
-  const bool has_other_step = ledger_.trigger.is_resync_requested ||
-                              collect_resync_request(failures, step) ||
-                              collect_masks(failures, step) || collect_holds(failures, step) ||
-                              collect_releases(failures, step) || operator_unmask_.has_request();
+  const bool has_other_step =
+      ledger_.trigger.is_resync_requested || collect_resync_request(failures, step) ||
+      collect_masks(failures, std::move(mask_starts), step) || collect_holds(failures, step) ||
+      collect_releases(failures, step) || operator_unmask_.has_request();
   if (has_other_step || !collect_unmasks(recovered_sources, step)) unmask_.clear_request();
   if (!has_other_step && records.empty()) collect_silent_sources(step);
 }
@@ -135,17 +135,6 @@ SourceRecovery::Failures SourceRecovery::find_failures(const Step& step) const {
       failures[source] = is_silent(source) ? SourceFailure::kSilent : SourceFailure::kDown;
   }
   return failures;
-}
-
-// Until the trigger reports its count, `next_trigger` may precede the backlog of a failed source.
-// A new mask would cover that backlog.
-bool SourceRecovery::needs_trigger_count(const Failures& failures, const Step& step) const {
-  if (step.trigger.run == ledger_.run && (step.trigger.run_time || step.trigger.finished))
-    return false;
-  return std::ranges::any_of(failures, [&](const auto& failure) {
-    return sources_.is_awaiting_first_status(failure.first, step.now) ||
-           sources_.get_held_end(failure.first, step.now) > step.next_trigger;
-  });
 }
 
 // Returns the sources whose operator's mask is scheduled to end by `event`, and has not ended.
@@ -251,7 +240,8 @@ bool SourceRecovery::collect_unattributed_resync(const Step& step) {
   return true;
 }
 
-bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) const {
+bool SourceRecovery::collect_masks(const Failures& failures, MaskStarts previous_starts,
+                                   const Step& step) {
   if (failures.empty()) return false;
   IndexList masked_sources = ledger_.get_masked_sources(step.next_trigger);
   IndexList sources;
@@ -261,26 +251,24 @@ bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) c
         !may_mask(source, masked_sources, step.now)) {
       continue;
     }
-    // The backlog keeps the fragments that the readout holds, which only its report shows. The mask
-    // begins within the ledger's count, so that every later manager knows that it has begun.
-    const EventNumber held_end =
-        std::min(sources_.get_held_end(source, step.now), step.next_trigger);
-    const EventNumber issued_end = ledger_.reservation.issued_end;
-    if (sources_.is_awaiting_first_status(source, step.now) ||
-        (ledger_.is_down(source) && held_end > std::max(issued_end, ledger_.get_decided_end()))) {
-      if (sources.empty()) return true;
-      break;
-    }
     masked_sources.push_back(source);
+    const auto start = previous_starts
+                           .try_emplace(source, ledger_, sources_, IndexList{source},
+                                        MaskStartFinder::Requester::kManager)
+                           .first;
+    const std::optional<EventNumber> event = start->second.find_start(step.trigger, step.now);
+    if (!event) {
+      mask_starts_.insert(previous_starts.extract(start));
+      continue;
+    }
     sources.push_back(source);
-    const EventNumber event = std::max(std::min(held_end, issued_end), ledger_.get_decided_end());
-    first_event = std::min(first_event, event);
-    step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kMask, event});
+    first_event = std::min(first_event, *event);
+    step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kMask, *event});
     // `auto_mask_after` masks a required source until an operator unmasks it.
     if (!settings_.get_source_group(source).policy.required)
       step.records.emplace_back(SourceFailure{ledger_.run, source, SourceFailure::kMask, cause});
   }
-  if (sources.empty()) return false;
+  if (sources.empty()) return !mask_starts_.empty();
   add_notice(step, Severity::kWarning, "source_masked", sources,
              fmt::format("{}; masked from event {}", describe_cause(failures.at(sources.front())),
                          first_event));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/manager/sources/mask_start_finder.h"
 #include "roles/manager/sources/resync_monitor.h"
 #include "roles/manager/sources/source_monitor.h"
 #include "roles/manager/sources/unmask_backoff.h"
@@ -17,8 +18,8 @@ class SourceRecovery {
   using Records = std::vector<LedgerRecord>;
 
   /// The references must outlive it. `operator_unmask` is the handshake of the operators' commands.
-  SourceRecovery(const ManagerSettings& settings, const LedgerState& ledger,
-                 const SourceMonitor& sources, const UnmaskHandshake& operator_unmask, Time now);
+  SourceRecovery(const ManagerSettings& settings, const LedgerState& ledger, SourceMonitor& sources,
+                 const UnmaskHandshake& operator_unmask, Time now);
 
   void handle_triggers(const TriggerSpan& span) { resyncs_.handle_triggers(span); }
   /// Call it after `entry` has been applied to the ledger.
@@ -42,11 +43,11 @@ class SourceRecovery {
     EventNumber next_trigger;  ///< A source is masked if it is so for this event.
   };
   using Failures = std::map<SourceId, SourceFailure::Cause>;
+  using MaskStarts = std::map<SourceId, MaskStartFinder>;
 
   Failures find_failures(const Step& step) const;
   IndexList find_recovered_sources(const Step& step);
   SampleResult get_sample_result(SourceId source, const Step& step) const;
-  bool needs_trigger_count(const Failures& failures, const Step& step) const;
   IndexList list_due_unmasks(EventNumber event) const;
   bool may_end_scheduled_mask(SourceId source, const Step& step) const;
   bool are_all_sources_masked(const Step& step) const;
@@ -56,7 +57,7 @@ class SourceRecovery {
   // Each returns true if it has begun or taken a step.
   bool collect_resync_request(const Failures& failures, const Step& step);
   bool collect_unattributed_resync(const Step& step);
-  bool collect_masks(const Failures& failures, const Step& step) const;
+  bool collect_masks(const Failures& failures, MaskStarts previous_starts, const Step& step);
   bool collect_holds(const Failures& failures, const Step& step) const;
   bool collect_releases(const Failures& failures, const Step& step) const;
   void collect_silent_sources(const Step& step) const;
@@ -67,11 +68,12 @@ class SourceRecovery {
 
   const ManagerSettings& settings_;
   const LedgerState& ledger_;
-  const SourceMonitor& sources_;
+  SourceMonitor& sources_;
   const UnmaskHandshake& operator_unmask_;
   UnmaskHandshake unmask_{ledger_};
   ResyncMonitor resyncs_;
   std::optional<BusyCause> resync_wait_cause_;  // The last one logged.
+  MaskStarts mask_starts_;                      // Of the masks for which the last step waited.
   std::map<SourceId, UnmaskBackoff> probations_;
   // When each source last went down or was unmasked by an operator, or when this epoch began.
   std::map<SourceId, Time> down_times_;
