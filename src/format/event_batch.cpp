@@ -6,6 +6,8 @@
 #include <cstring>
 #include <optional>
 
+#include "format/damaged_batch.h"
+
 namespace talvik {
 namespace {
 
@@ -111,6 +113,24 @@ std::variant<BatchView, std::string> parse_batch(ByteView input, size_t verified
                        header.first_event, batch.events.size(), header.stored_count);
   }
   return batch;
+}
+
+std::vector<IntactEvent> find_intact_events(ByteView input, const BatchHeader& batch) {
+  std::vector<IntactEvent> events;
+  while (input.size() >= sizeof(StoredEventHeader)) {
+    StoredEventView event;
+    std::memcpy(&event.header, input.data(), sizeof event.header);
+    const bool is_intact =
+        event.header.size != 0 && event.header.size % 8 == 0 &&
+        event.header.event - batch.first_event < batch.event_count &&
+        read_header(input, event.header) &&
+        !parse_fragments(input.first(event.header.size).subspan(sizeof event.header), batch,
+                         input.data(), event);
+    const size_t size = is_intact ? event.header.size : 8;
+    if (is_intact) events.push_back({input.first(size), std::move(event)});
+    input = input.subspan(size);
+  }
+  return events;
 }
 
 }  // namespace talvik

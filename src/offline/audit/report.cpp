@@ -332,6 +332,13 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     if (!run.pruned && source_.holds_events)
       storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run, findings_);
   }
+  // The audit of a destination finds the same loss in its stream files.
+  if (options_.audit && source_.holds_events) {
+    for (const EventInterval& blocks : run.lost_blocks) {
+      findings_.errors.add_error("run={}: the luminosity blocks {} to {} have lost events", number,
+                                 blocks.first, blocks.end - 1);
+    }
+  }
   const TriggerIndex trigger_index = create_trigger_index(ledger_, run);
   TriggerStream triggers(source_, ledger_, trigger_index, findings_.errors);
   triggers.set_loss_handler([&](uint32_t block) {

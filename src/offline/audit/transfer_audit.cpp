@@ -94,8 +94,7 @@ class LuminosityBlockVerifier {
   }
 
   bool has_committed_outcome(const StoredEvent& event) const {
-    const DecidedBlock& block = *std::ranges::upper_bound(expected_.outcomes, event.event, {},
-                                                          &DecidedBlock::get_end_event);
+    const DecidedBlock& block = expected_.find_outcome(event.event);
     const auto index = static_cast<uint32_t>(event.event - block.outcome.first_event);
     const KeptEvent* kept = find_kept_event(block.outcome, index);
     const std::vector<MissingRange> missing = block.get_missing_ranges(index);

@@ -19,6 +19,10 @@ struct ExpectedLuminosityBlock {
   }
   /// Returns the kept events of the block, in order.
   std::vector<EventNumber> list_events() const;
+  /// Returns the first of `outcomes` that ends after `event`, which must exist.
+  const DecidedBlock& find_outcome(EventNumber event) const {
+    return *std::ranges::upper_bound(outcomes, event, {}, &DecidedBlock::get_end_event);
+  }
 };
 
 /// `run` is the result of Ledger::read_run_header. Throws std::runtime_error for a ledger defect.

@@ -130,6 +130,10 @@ class LocalNodeFiles final : public NodeFiles {
     return search_node_directory(directory_, run, first_events);
   }
 
+  Bytes search_events(const BatchHeader& batch) const override {
+    return search_intact_events(directory_, batch);
+  }
+
   std::vector<HistogramFileHeader> list_histograms(RunNumber run,
                                                    EventInterval blocks) const override {
     return list_histogram_files(directory_ / get_histogram_directory(run), blocks);

@@ -87,6 +87,9 @@ class NodeFiles {
   /// unreadable file.
   virtual std::vector<BatchCopy> search_batches(RunNumber run,
                                                 EventInterval first_events) const = 0;
+  /// Returns the concatenated events of `batch` that are intact in any file, however damaged that
+  /// file is otherwise. See find_intact_events.
+  virtual Bytes search_events(const BatchHeader& batch) const = 0;
   /// See list_histogram_files and sum_histogram_files.
   virtual std::vector<HistogramFileHeader> list_histograms(RunNumber run,
                                                            EventInterval blocks) const = 0;

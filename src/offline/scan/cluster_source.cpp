@@ -106,6 +106,15 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
         kScanTimeout);
   }
 
+  Bytes search_events(const BatchHeader& batch) const override {
+    count_ledger_files();  // Detects a silent node within kReadTimeout.
+    return fetch_value<Bytes>(
+        fmt::format("/v1/files/runs/{}/batches/{}?first_event={}&event_count={}&source_count={}",
+                    batch.run, batch.batch_id, batch.first_event, batch.event_count,
+                    batch.source_count),
+        kScanTimeout);
+  }
+
   std::vector<HistogramFileHeader> list_histograms(RunNumber run,
                                                    EventInterval blocks) const override {
     return fetch_value<std::vector<HistogramFileHeader>>(fmt::format(

@@ -173,6 +173,26 @@ void PartialDirectory::publish_text(const fs::path& target, std::string_view tex
   publish_path(target);
 }
 
+void PartialDirectory::rename_published_file(const fs::path& path, const fs::path& target) const {
+  // The kernel resolves this source through `path_`, so the rename fails after a revocation.
+  fs::rename(path_ / fs::canonical(path.parent_path()).lexically_relative(fs::canonical(path_)) /
+                 path.filename(),
+             target);
+}
+
+void PartialDirectory::revoke_others(const std::string& prefix) const {
+  const fs::path parent = path_.parent_path();
+  for (const std::string& name : list_names(parent)) {
+    if (!name.starts_with(prefix) || name == path_.filename()) continue;
+    // A rename is atomic, and succeeds on a network file system although files are open.
+    const fs::path revoked = parent / fmt::format("{}{:016x}", prefix, draw_system_random());
+    check_system_call(rename((parent / name).c_str(), revoked.c_str()) == 0 || errno == ENOENT,
+                      "rename " + (parent / name).string());
+    std::error_code still_in_use;
+    fs::remove_all(revoked, still_in_use);
+  }
+}
+
 bool WorkLocks::try_lock(uint32_t index) {
   if (!file_) file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
   if (file_ && set_lock(file_, F_WRLCK, index)) {

@@ -59,6 +59,13 @@ class PartialDirectory {
   /// Renames it to `target`, durably.
   void publish_path(const std::filesystem::path& target) const;
   void publish_text(const std::filesystem::path& target, std::string_view text) const;
+  /// Renames the published file `path` to `target`.
+  void rename_published_file(const std::filesystem::path& path,
+                             const std::filesystem::path& target) const;
+  /// Removes each other PartialDirectory in its parent whose name starts with `prefix`. Their
+  /// owners can then neither publish nor rename a file, however late they resume.
+  void revoke_others(const std::string& prefix) const;
+  bool is_revoked() const { return !std::filesystem::exists(path_); }
 
  private:
   std::filesystem::path root_;
@@ -66,7 +73,7 @@ class PartialDirectory {
 };
 
 /// Divides the work on a run among processes. The kernel releases the locks of one that dies. They
-/// only avoid double work: two processes write the same bytes, and publish them atomically.
+/// only avoid double work, and fence nothing; see PartialDirectory::revoke_others.
 /// The file is open only while a lock is held. An error releases all locks, because the descriptor
 /// may be of a mount that no longer exists.
 class WorkLocks {

@@ -10,7 +10,8 @@ using BatchSet = std::map<std::pair<EventNumber, uint64_t>, std::array<uint16_t,
 
 /// Returns why `node` may have one of `batches`, or an empty string.
 std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber run,
-                               const BatchSet& batches, const TransferOptions& options) {
+                               const BatchSet& batches, const TransferOptions& options,
+                               const SearchFailures& failures) {
   const NodeId id{Role::kStorage, node};
   const auto is_holder = [&](const auto& batch) { return std::ranges::count(batch.second, node); };
   const bool must_answer =
@@ -30,6 +31,8 @@ std::string find_possible_copy(const Dataset& source, uint16_t node, RunNumber r
           "is up, has free space and has published it",
           copy.path, copy.first_event);
     }
+    if (must_answer && failures.contains(node))
+      return describe_silent_node(node, failures.at(node));
     if (must_answer && options.has_cluster_file && files.count_ledger_files() == 0) {
       return describe_silent_node(node, "it has no ledger file; check that its disk is mounted");
     }
@@ -56,7 +59,8 @@ std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptio
 }
 
 void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected,
-                  const std::vector<EventNumber>& events, const TransferOptions& options) {
+                  const std::vector<EventNumber>& events, const TransferOptions& options,
+                  const SearchFailures& failures) {
   if (events.empty()) return;
   const RunNumber run = expected.description.start.run;
   const uint32_t block = expected.description.block.interval.luminosity_block;
@@ -65,13 +69,11 @@ void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected
   const BatchLocator locator(Ledger(source).read_run_header(run));
   BatchSet batches;
   for (const EventNumber event : events) {
-    const BlockOutcome& outcome =
-        std::ranges::upper_bound(expected.outcomes, event, {}, &DecidedBlock::get_end_event)
-            ->outcome;
+    const BlockOutcome& outcome = expected.find_outcome(event).outcome;
     batches[{outcome.get_batch_events().first, outcome.batch_id}] = locator.get_holders(outcome);
   }
   for (const uint16_t node : list_storage_nodes(source, options)) {
-    const std::string reason = find_possible_copy(source, node, run, batches, options);
+    const std::string reason = find_possible_copy(source, node, run, batches, options, failures);
     if (reason.empty()) continue;
     throw std::runtime_error(
         fmt::format("run={} luminosity_block={} has {} events that could not be read, but may be "

@@ -6,6 +6,7 @@
 #include "base/paths.h"
 #include "offline/reader/events/event_reader.h"
 #include "offline/transfer/durable_destination.h"
+#include "offline/transfer/event_salvager.h"
 #include "offline/transfer/history_check.h"
 #include "offline/transfer/loss_confirmation.h"
 #include "offline/transfer/stream_writer.h"
@@ -17,7 +18,11 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPublicationPollInterval = 250ms;
 
-/// The cluster did not yield an event of the block. Nothing is published then.
+/// Marks the PartialDirectory of a job that may omit events.
+constexpr const char* kLossySuffix = ".lossy";
+
+/// The cluster did not yield an event of the block, or another process has taken the block over.
+/// No manifest is published then.
 struct EventReadError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -30,25 +35,41 @@ struct VerifiedCopy {
 
 /// Renames the file at `path`, unless its index shows that it was written with the bytes of
 /// `replacement`. Any other file, even a damaged one, may hold the last copy of an event.
-void keep_different_file(const fs::path& path, const ManifestFile& replacement) {
+void keep_different_file(const PartialDirectory& partial, const fs::path& path,
+                         const ManifestFile& replacement) {
   if (!fs::exists(path)) return;
   const StreamFilePointer file = try_open_stream_file(path);
   if (file && file->get_size() == replacement.size && file->get_checksum() == replacement.crc32c)
     return;
-  fs::rename(path, fmt::format("{}.replaced-{:016x}", path.string(), draw_system_random()));
+  partial.rename_published_file(
+      path, fmt::format("{}.replaced-{:016x}", path.string(), draw_system_random()));
+}
+
+/// Throws EventReadError if the stream file at `path` has an intact copy of one of `lost_events`.
+void check_no_event_dropped(const fs::path& path, const std::vector<EventNumber>& lost_events) {
+  const StreamFilePointer file = lost_events.empty() ? nullptr : try_open_stream_file(path);
+  if (!file) return;
+  for (const EventNumber event : lost_events) {
+    if (!read_intact_event(*file, event)) continue;
+    throw EventReadError(fmt::format(
+        "{} has event={}, which its replacement would lack; transfer again. If another stream of "
+        "that event has lost it for good, first move this file out of the destination",
+        path.string(), event));
+  }
 }
 
 /// Writes one block to several run directories.
 class LuminosityBlockWriter {
  public:
   LuminosityBlockWriter(const ExpectedLuminosityBlock& expected,
-                        const std::vector<ClaimedDirectory>& directories)
+                        const std::vector<ClaimedDirectory>& directories, bool may_lose_events)
       : expected_(expected), paths_(expected.description.menus.menu) {
     const TriggerInterval& interval = expected.description.block.interval;
     manifest_ = {expected.description.start.run, interval.luminosity_block, interval.first_event,
                  interval.end_event};
     for (const ClaimedDirectory& directory : directories) {
-      targets_.emplace_back(directory, get_partial_block_name(interval.luminosity_block));
+      targets_.emplace_back(directory, get_partial_block_name(interval.luminosity_block) +
+                                           (may_lose_events ? kLossySuffix : ""));
     }
     for (const std::string& stream : paths_.list_streams()) {
       std::vector<fs::path> paths;
@@ -58,25 +79,36 @@ class LuminosityBlockWriter {
     }
   }
 
-  void add_event(const StoredEvent& event) {
+  void add_event(StoredEvent event) {
+    event.timing_flags = find_timing_flags(expected_.timing_flags, event.event);
     for (const std::string& stream : paths_.list_streams(event)) {
       writers_.at(stream).add_event(event);
     }
-    written_events_.push_back(event.event);
   }
 
-  std::vector<EventNumber> list_absent_events() const {
-    std::vector<EventNumber> events;
-    std::ranges::set_difference(expected_.list_events(), written_events_,
-                                std::back_inserter(events));
-    return events;
+  /// `copies` has one event for each of its streams.
+  void add_copies(std::map<std::string, StoredEvent> copies) {
+    for (auto& [stream, event] : copies) {
+      event.timing_flags = find_timing_flags(expected_.timing_flags, event.event);
+      writers_.at(stream).add_event(event);
+    }
   }
 
   std::vector<VerifiedCopy> publish_block(const std::vector<EventNumber>& lost_events) {
     for (auto& [stream, writer] : writers_)
       manifest_.files.push_back(writer.finish_file(lost_events));
     std::vector<VerifiedCopy> copies;
-    for (const Target& target : targets_) copies.push_back(publish_copy(target));
+    for (const Target& target : targets_) {
+      try {
+        copies.push_back(publish_copy(target, lost_events));
+      } catch (const std::system_error&) {
+        target.directory.check_claim();
+        if (!target.partial.is_revoked()) throw;
+        throw EventReadError(fmt::format(
+            "run={} luminosity_block={} was taken over by another process at {}", manifest_.run,
+            manifest_.luminosity_block, target.directory.get_path().string()));
+      }
+    }
     return copies;
   }
 
@@ -88,7 +120,8 @@ class LuminosityBlockWriter {
     PartialDirectory partial;
   };
 
-  VerifiedCopy publish_copy(const Target& target) const {
+  VerifiedCopy publish_copy(const Target& target,
+                            const std::vector<EventNumber>& lost_events) const {
     VerifiedCopy copy;
     copy.verified = verify_stream_files(manifest_, expected_, [&](const ManifestFile& file) {
       const fs::path final_path = get_file_path(target, file.stream);
@@ -97,9 +130,14 @@ class LuminosityBlockWriter {
       return std::make_shared<const StreamFile>(path, /*bypass_cache=*/true);
     });
     target.directory.check_claim();
+    // Jobs that lose no event write the same events, so only they may publish side by side.
+    target.partial.revoke_others(get_partial_block_name(manifest_.luminosity_block) +
+                                 (lost_events.empty() ? kLossySuffix : "") + ".");
+    for (const ManifestFile& file : manifest_.files)
+      check_no_event_dropped(get_file_path(target, file.stream), lost_events);
     for (const ManifestFile& file : manifest_.files) {
       const fs::path path = get_file_path(target, file.stream);
-      keep_different_file(path, file);
+      keep_different_file(target.partial, path, file);
       target.partial.publish_path(path);
     }
     const fs::path manifest_path = target.directory.get_manifest_path(manifest_.luminosity_block);
@@ -118,7 +156,6 @@ class LuminosityBlockWriter {
   LuminosityBlockManifest manifest_;
   std::list<Target> targets_;
   std::map<std::string, StreamWriter> writers_;
-  std::vector<EventNumber> written_events_;
 };
 
 /// Reads the kept events of one block from the cluster.
@@ -156,9 +193,11 @@ const BlockOutcome* wait_for_publication(BatchFinder& finder,
   return nullptr;
 }
 
+/// Writes to `directories`. With `options.allow_lost_events`, it also reads from `all_directories`.
 std::vector<VerifiedCopy> write_block(const Dataset& source,
                                       const ExpectedLuminosityBlock& expected,
                                       const std::vector<ClaimedDirectory>& directories,
+                                      const std::vector<ClaimedDirectory>& all_directories,
                                       const TransferOptions& options) {
   const RunStart& start = expected.description.start;
   const EventSpan span = expected.get_span();
@@ -182,14 +221,31 @@ std::vector<VerifiedCopy> write_block(const Dataset& source,
     }
   };
   for (const ClaimedDirectory& directory : directories) directory.check_claim();
-  LuminosityBlockWriter writer(expected, directories);
-  while (std::optional<StoredEvent> event = read_event()) {
-    event->timing_flags = find_timing_flags(expected.timing_flags, event->event);
-    writer.add_event(*event);
+  LuminosityBlockWriter writer(expected, directories, options.allow_lost_events);
+  std::optional<EventSalvager> salvager;
+  std::vector<EventNumber> unserved_events;  // Neither in an intact batch nor at a destination.
+  std::vector<EventNumber> lost_events;
+  std::optional<StoredEvent> next_event = read_event();
+  for (const EventNumber event : expected.list_events()) {
+    if (next_event && next_event->event == event) {
+      writer.add_event(std::move(*next_event));
+      next_event = read_event();
+      continue;
+    }
+    if (!salvager) salvager.emplace(source, expected, all_directories);
+    if (auto copies = salvager->find_transferred_copies(event); !copies.empty()) {
+      writer.add_copies(std::move(copies));
+      continue;
+    }
+    unserved_events.push_back(event);
+    if (std::optional<StoredEvent> stored = salvager->take_stored_event(event)) {
+      writer.add_event(std::move(*stored));
+    } else {
+      lost_events.push_back(event);
+    }
   }
-  const std::vector<EventNumber> absent_events = writer.list_absent_events();
-  confirm_loss(source, expected, absent_events, options);
-  return writer.publish_block(absent_events);
+  if (salvager) confirm_loss(source, expected, unserved_events, options, salvager->get_failures());
+  return writer.publish_block(lost_events);
 }
 
 /// Returns the directories that hold the names of a block's files, each before its parent.
@@ -258,7 +314,7 @@ JobResult transfer_block(const Dataset& source, const ExpectedLuminosityBlock& e
   }
   try {
     if (!incomplete.empty()) {
-      std::ranges::move(write_block(source, expected, incomplete, options),
+      std::ranges::move(write_block(source, expected, incomplete, directories, options),
                         std::back_inserter(copies));
     }
   } catch (const EventReadError&) {

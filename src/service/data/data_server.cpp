@@ -295,6 +295,16 @@ class DataServer::Implementation {
         });
   }
 
+  /// An empty result of `search` justifies a loss, so only the node's own disk may give it.
+  Bytes run_search(const std::function<Bytes()>& search) {
+    if (awaits_disk_result_)
+      throw HttpError(503, "no manager has confirmed yet that it runs on its disk");
+    check_not_erased();
+    Bytes result = run_at_low_priority(search);
+    check_not_erased();
+    return result;
+  }
+
   void add_file_routes() {
     add_binary_route("/v1/disk", [this](auto&) {
       return encode(read_disk_label(label_path_.parent_path()).value_or(DiskLabel{}).disk_id);
@@ -320,13 +330,17 @@ class DataServer::Implementation {
       const RunNumber run = get_run(request);
       const EventInterval first_events{get_parameter(request, "first_event"),
                                        get_parameter(request, "end_event")};
-      if (awaits_disk_result_)
-        throw HttpError(503, "no manager has confirmed yet that it runs on its disk");
-      check_not_erased();
-      Bytes copies =
-          run_at_low_priority([&] { return encode(files_->search_batches(run, first_events)); });
-      check_not_erased();
-      return copies;
+      return run_search([&] { return encode(files_->search_batches(run, first_events)); });
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/batches/(\d+))", [this](const Request& request) {
+      const BatchHeader batch{.source_count = parse_parameter<uint16_t>(
+                                  request.get_param_value("source_count"), "source_count"),
+                              .run = get_run(request),
+                              .batch_id = parse_parameter<uint64_t>(request.matches[2], "batch_id"),
+                              .first_event = get_parameter(request, "first_event"),
+                              .event_count = parse_parameter<uint32_t>(
+                                  request.get_param_value("event_count"), "event_count")};
+      return run_search([&] { return encode(files_->search_events(batch)); });
     });
     add_binary_route(R"(/v1/files/ledger/(\d+)/summary)", [this](const Request& request) {
       return files_->read_ledger_summary(

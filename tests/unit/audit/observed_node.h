@@ -50,6 +50,9 @@ class ObservedNode : public NodeFiles {
   std::vector<BatchCopy> search_batches(RunNumber run, EventInterval events) const override {
     return files_->search_batches(run, events);
   }
+  Bytes search_events(const BatchHeader& batch) const override {
+    return files_->search_events(batch);
+  }
 
   std::vector<HistogramFileHeader> list_histograms(RunNumber run,
                                                    EventInterval blocks) const override {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "format/damaged_batch.h"
 #include "offline/reader/local_files.h"
 
 namespace talvik {
@@ -12,9 +13,8 @@ namespace fs = std::filesystem;
 constexpr int kMaxAttemptCount = 5;
 
 /// Follows the batch headers, because the file may have no index or a damaged one.
-std::vector<SegmentEntry> list_entries(const InputFile& file, RunNumber run,
-                                       EventInterval first_events) {
-  std::vector<SegmentEntry> entries;
+std::vector<std::pair<RunNumber, SegmentEntry>> list_all_entries(const InputFile& file) {
+  std::vector<std::pair<RunNumber, SegmentEntry>> entries;
   BatchHeader header;
   for (uint64_t offset = kSegmentAlignment; offset + sizeof header <= file.get_size();) {
     file.read_exactly(offset, {reinterpret_cast<uint8_t*>(&header), sizeof header});
@@ -25,13 +25,42 @@ std::vector<SegmentEntry> list_entries(const InputFile& file, RunNumber run,
     }
     const SegmentEntry entry{header.first_event, header.batch_id, offset, header.size};
     offset = entry.get_padded_end();
-    if (header.run != run || entry.first_event < first_events.first ||
-        entry.first_event >= first_events.end) {
-      continue;
-    }
-    entries.push_back(entry);
+    entries.emplace_back(header.run, entry);
   }
   return entries;
+}
+
+std::vector<SegmentEntry> list_entries(const InputFile& file, RunNumber run,
+                                       EventInterval first_events) {
+  std::vector<SegmentEntry> entries;
+  for (const auto& [entry_run, entry] : list_all_entries(file)) {
+    if (entry_run == run && first_events.first <= entry.first_event &&
+        entry.first_event < first_events.end) {
+      entries.push_back(entry);
+    }
+  }
+  return entries;
+}
+
+/// Searches every byte of `file` that no intact header assigns to another batch.
+void append_intact_events(const InputFile& file, const BatchHeader& batch, Bytes& events) {
+  uint64_t offset = kSegmentAlignment;
+  const auto search_until = [&](uint64_t end_offset) {
+    if (end_offset <= offset) return;
+    Bytes bytes(end_offset - offset);
+    file.read_exactly(offset, bytes);
+    for (const IntactEvent& event : find_intact_events(bytes, batch))
+      events.insert(events.end(), event.bytes.begin(), event.bytes.end());
+  };
+  for (const auto& [run, entry] : list_all_entries(file)) {
+    if (run == batch.run && entry.first_event == batch.first_event &&
+        entry.batch_id == batch.batch_id) {
+      continue;
+    }
+    search_until(entry.offset);
+    offset = entry.get_padded_end();
+  }
+  search_until(file.get_size());
 }
 
 void search_file(const fs::path& directory, const std::string& path, RunNumber run,
@@ -55,32 +84,44 @@ bool may_hold_batches(std::string_view name, EventInterval first_events) {
          (segment->lowest_event < first_events.end && segment->highest_event >= first_events.first);
 }
 
-std::vector<BatchCopy> search_files(const fs::path& directory, RunNumber run,
-                                    EventInterval first_events) {
-  std::vector<BatchCopy> copies;
-  // Files move only in this direction, so one that is published meanwhile is found.
-  for (const std::string& parent : {std::string(kStagingDirectory), get_event_directory(run)}) {
-    for (const std::string& name : list_names(directory / parent)) {
-      if (!may_hold_batches(name, first_events)) continue;
-      search_file(directory, fmt::format("{}/{}", parent, name), run, first_events, copies);
-    }
-  }
-  return copies;
-}
-
-}  // namespace
-
-std::vector<BatchCopy> search_node_directory(const fs::path& directory, RunNumber run,
-                                             EventInterval first_events) {
+/// Calls `search(path, result)` for each file that may hold a batch in `first_events`.
+template <class Result, class Search>
+Result search_files(const fs::path& directory, RunNumber run, EventInterval first_events,
+                    const Search& search) {
   for (int attempt = 1;; ++attempt) {
     try {
-      return search_files(directory, run, first_events);
+      Result result;
+      // Files move only in this direction, so one that is published meanwhile is found.
+      for (const std::string& parent : {std::string(kStagingDirectory), get_event_directory(run)}) {
+        for (const std::string& name : list_names(directory / parent)) {
+          if (may_hold_batches(name, first_events))
+            search(fmt::format("{}/{}", parent, name), result);
+        }
+      }
+      return result;
     } catch (const std::system_error& error) {
       // The node has renamed a listed file, for example into quarantine.
       if (error.code() != std::errc::no_such_file_or_directory || attempt == kMaxAttemptCount)
         throw;
     }
   }
+}
+
+}  // namespace
+
+std::vector<BatchCopy> search_node_directory(const fs::path& directory, RunNumber run,
+                                             EventInterval first_events) {
+  return search_files<std::vector<BatchCopy>>(
+      directory, run, first_events, [&](const std::string& path, std::vector<BatchCopy>& copies) {
+        search_file(directory, path, run, first_events, copies);
+      });
+}
+
+Bytes search_intact_events(const fs::path& directory, const BatchHeader& batch) {
+  return search_files<Bytes>(directory, batch.run, {batch.first_event, batch.first_event + 1},
+                             [&](const std::string& path, Bytes& events) {
+                               append_intact_events(InputFile(directory / path), batch, events);
+                             });
 }
 
 std::vector<StagedBatch> list_staging_directory(const fs::path& directory, RunNumber run,

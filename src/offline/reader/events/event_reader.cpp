@@ -24,24 +24,6 @@ StoredEvent describe_kept_event(const DecidedBlock& block, const KeptEvent& kept
           .reduced = kept.is_reduced()};
 }
 
-StoredEvent create_event(const DecidedBlock& block, const KeptEvent& kept,
-                         const StoredEventView& view, uint16_t source_count) {
-  StoredEvent event = describe_kept_event(block, kept);
-  event.missing_sources = kept.is_reduced() ? list_sources(block.get_missing_ranges(kept.index))
-                                            : list_missing_sources(view, source_count);
-  if (const std::optional<Duration> time = view.get_trigger_time())
-    event.trigger_time_ns = time->count();
-  for (const ProductView& product : view.trailer.products)
-    event.products.push_back({std::string(product.name), product.data});
-  set_event_context(event, view.trailer.context);
-  event.fragments.resize(source_count);
-  for (const FragmentHeader* fragment : view.fragments) {
-    event.fragments[fragment->source] = {reinterpret_cast<const uint8_t*>(fragment + 1),
-                                         fragment->payload_size};
-  }
-  return event;
-}
-
 bool contains_event(EventSpan span, EventNumber event) {
   return span.first_event <= event && event < span.end_event;
 }
@@ -170,6 +152,24 @@ class StoredRunPlanner {
 };
 
 }  // namespace
+
+StoredEvent create_event(const DecidedBlock& block, const KeptEvent& kept,
+                         const StoredEventView& view, uint16_t source_count) {
+  StoredEvent event = describe_kept_event(block, kept);
+  event.missing_sources = kept.is_reduced() ? list_sources(block.get_missing_ranges(kept.index))
+                                            : list_missing_sources(view, source_count);
+  if (const std::optional<Duration> time = view.get_trigger_time())
+    event.trigger_time_ns = time->count();
+  for (const ProductView& product : view.trailer.products)
+    event.products.push_back({std::string(product.name), product.data});
+  set_event_context(event, view.trailer.context);
+  event.fragments.resize(source_count);
+  for (const FragmentHeader* fragment : view.fragments) {
+    event.fragments[fragment->source] = {reinterpret_cast<const uint8_t*>(fragment + 1),
+                                         fragment->payload_size};
+  }
+  return event;
+}
 
 ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
                           uint16_t source_count, uint64_t size_bytes) {

@@ -9,6 +9,10 @@ namespace talvik {
 /// Yields outcomes that keep events, and `std::nullopt` at the end.
 using KeptOutcomeSource = std::function<std::optional<DecidedBlock>()>;
 
+/// Returns the event `kept` of `block`. It refers to the memory of `view`, and does not own it.
+StoredEvent create_event(const DecidedBlock& block, const KeptEvent& kept,
+                         const StoredEventView& view, uint16_t source_count);
+
 /// Takes outcomes with about `size_bytes` of batches from `outcomes`. Returns a task that reads
 /// their events in `span`, or an empty function at the end. `finder` must outlive the task.
 ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
