@@ -17,6 +17,8 @@ inline constexpr const char* kStatusMethod = "/etcdserverpb.Maintenance/Status";
 inline constexpr const char* kListMembersMethod = "/etcdserverpb.Cluster/MemberList";
 /// MemberAddition to MemberAdditionResult.
 inline constexpr const char* kAddMemberMethod = "/etcdserverpb.Cluster/MemberAdd";
+/// MemberUpdate to a response that is ignored.
+inline constexpr const char* kUpdateMemberMethod = "/etcdserverpb.Cluster/MemberUpdate";
 /// MemberId to MemberList.
 inline constexpr const char* kRemoveMemberMethod = "/etcdserverpb.Cluster/MemberRemove";
 /// MemberId to MemberList.

@@ -73,6 +73,13 @@ std::optional<etcd::MemberAdditionResult> EtcdAdmin::add_learner(size_t member,
       call_member(member, etcd::kAddMemberMethod, request.SerializeAsString()));
 }
 
+bool EtcdAdmin::set_peer_url(size_t member, uint64_t updated_id, const std::string& peer_url) {
+  etcd::MemberUpdate request;
+  request.set_id(updated_id);
+  request.add_peer_urls(peer_url);
+  return call_member(member, etcd::kUpdateMemberMethod, request.SerializeAsString()).has_value();
+}
+
 bool EtcdAdmin::remove_member(size_t member, uint64_t removed_id) {
   return call_member(member, etcd::kRemoveMemberMethod, encode_member_id(removed_id)).has_value();
 }

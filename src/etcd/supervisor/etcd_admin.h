@@ -31,6 +31,7 @@ class EtcdAdmin {
   bool commit_transaction(size_t member, const etcd::Transaction& transaction);
   std::optional<etcd::MemberList> list_members(size_t member);
   std::optional<etcd::MemberAdditionResult> add_learner(size_t member, const std::string& peer_url);
+  bool set_peer_url(size_t member, uint64_t updated_id, const std::string& peer_url);
   bool remove_member(size_t member, uint64_t removed_id);
   bool promote_learner(size_t member, uint64_t learner_id);
 

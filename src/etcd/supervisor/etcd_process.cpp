@@ -142,6 +142,10 @@ std::string EtcdCommand::format_peer_url(size_t member, uint64_t incarnation) co
                      list_member_addresses(settings_, EtcdPort::kPeer).at(member));
 }
 
+std::string EtcdCommand::disable_peer_url(std::string_view peer_url) {
+  return fmt::format("{}@127.0.0.1:0", peer_url.substr(0, peer_url.find('@')));
+}
+
 bool EtcdCommand::is_peer_url_of(std::string_view peer_url, size_t member) {
   return get_member_name(peer_url).starts_with(fmt::format("etcd-{}-", member));
 }

@@ -45,6 +45,8 @@ class EtcdCommand {
   /// member's id from this URL, and a joining etcd looks its id up by it. With equal URLs, a stale
   /// member list would give an empty disk the id, and the vote, of its predecessor.
   std::string format_peer_url(size_t member, uint64_t incarnation) const;
+  /// Returns `peer_url` with an address on which nothing can listen.
+  static std::string disable_peer_url(std::string_view peer_url);
   /// True if `peer_url` is a result of format_peer_url for `member`.
   static bool is_peer_url_of(std::string_view peer_url, size_t member);
   std::vector<std::string> build_arguments(const EtcdLaunch& launch) const;

@@ -23,6 +23,10 @@ constexpr Duration kMaxPollInterval = 200ms;
 constexpr Duration kMaxRestartDelay = 5s;
 constexpr Duration kFullDiskRetryDelay = 1s;
 constexpr int kMaxFailedStartCount = 5;
+/// In a cluster of up to this size, a quorum can remove only one voter, and then needs all others.
+/// In a larger one, a voter stays until its successor is promoted: otherwise the quorum of the
+/// remaining voters could be a minority of the disks.
+constexpr size_t kMaxEarlyRemovalMemberCount = 3;
 /// A stall lasts at least this many election timeouts, whatever `etcd.stall_timeout` is.
 constexpr int kMinStallElections = 10;
 /// Without a change, the poll interval is the time since the last one divided by this.
@@ -52,6 +56,10 @@ void install_signal_handlers() {
 
 uint64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
 
+bool is_identity_of(const etcd::Member& member, size_t index) {
+  return !member.peer_urls().empty() && EtcdCommand::is_peer_url_of(member.peer_urls(0), index);
+}
+
 /// One start of etcd.
 struct Incarnation {
   std::filesystem::path directory;
@@ -61,6 +69,7 @@ struct Incarnation {
   uint64_t learner_id = 0;
   int64_t join_revision = 0;  ///< Covers every write that the old directory may have acknowledged.
   bool caught_up = false;
+  bool has_previous_voter = false;  ///< See kMaxEarlyRemovalMemberCount.
   LogScrubber scrubber;
   Time scrub_time;                 ///< The earliest for the next page.
   ptrdiff_t started_count = 0;     ///< Of the members that were seen to have started the plan.
@@ -237,6 +246,7 @@ class Supervisor {
     start_etcd(rejoin.plan, launch);
     incarnation_->learner_id = addition->added().id();
     incarnation_->join_revision = stored->revision;
+    incarnation_->has_previous_voter = view.size() > kMaxEarlyRemovalMemberCount;
     status_.seeded = true;
     report_state(fmt::format("joins generation={} as a learner", rejoin.plan.generation));
   }
@@ -274,22 +284,34 @@ class Supervisor {
     return std::nullopt;
   }
 
-  /// Removes this member's previous identity. etcd allows one learner, so it also removes one whose
-  /// supervisor does not answer.
+  /// Removes this member's previous identity, or disables the address of a voter that must stay,
+  /// because the next etcd would act on its messages. etcd allows one learner, so it also removes
+  /// one whose supervisor does not answer.
   bool remove_stale_members(size_t contact, const ClusterView& view) {
     const std::optional<etcd::MemberList> list = admin_.list_members(contact);
     if (!list) return false;
     for (const etcd::Member& member : list->members()) {
       for (size_t index = 0; index < view.size(); ++index) {
         const bool stale = index == index_ || (member.is_learner() && !view[index]);
-        if (stale && !member.peer_urls().empty() &&
-            EtcdCommand::is_peer_url_of(member.peer_urls(0), index) &&
-            !admin_.remove_member(contact, member.id())) {
-          return false;
-        }
+        if (!stale || !is_identity_of(member, index)) continue;
+        const std::string disabled_url = EtcdCommand::disable_peer_url(member.peer_urls(0));
+        const bool is_done = member.is_learner() || view.size() <= kMaxEarlyRemovalMemberCount
+                                 ? admin_.remove_member(contact, member.id())
+                                 : member.peer_urls(0) == disabled_url ||
+                                       admin_.set_peer_url(contact, member.id(), disabled_url);
+        if (!is_done) return false;
       }
     }
     return true;
+  }
+
+  /// Requires that this member's present identity is a voter.
+  bool remove_previous_voters() {
+    const std::optional<etcd::MemberList> list = admin_.list_members(index_);
+    return list && std::ranges::all_of(list->members(), [&](const etcd::Member& member) {
+             return member.id() == incarnation_->learner_id || !is_identity_of(member, index_) ||
+                    admin_.remove_member(index_, member.id());
+           });
   }
 
   void start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
@@ -373,6 +395,8 @@ class Supervisor {
     if (!std::exchange(incarnation_->caught_up, true)) {
       store_->retire_old_directories(incarnation_->directory, head);
     }
+    if (incarnation_->has_previous_voter)
+      incarnation_->has_previous_voter = !remove_previous_voters();
     report_state("is a voter with a quorum");
   }
 
