@@ -21,14 +21,24 @@ namespace fs = std::filesystem;
 
 namespace {
 
-/// Returns the bits in which the disk id of `directory` differs from the number in its label. No
-/// copying program can set a creation time. Returns 0 if the file system keeps none.
-uint64_t hash_creation_time(const fs::path& directory) {
+/// From this `ledger version` on, the disk id also depends on the label's own creation time.
+constexpr uint32_t kLabelTimeVersion = 7;
+
+/// No copying program can set a creation time. Returns 0 if the file system keeps none.
+uint64_t hash_creation_time(const fs::path& path) {
   struct statx status {};
-  check_system_call(statx(AT_FDCWD, directory.c_str(), 0, STATX_BTIME, &status) == 0,
-                    "statx " + directory.string());
+  check_system_call(statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) == 0,
+                    "statx " + path.string());
   if ((status.stx_mask & STATX_BTIME) == 0) return 0;
-  return combine_seeds(status.stx_btime.tv_sec, status.stx_btime.tv_nsec) << 32;
+  return combine_seeds(status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+/// Returns the bits in which the disk id of `directory` differs from the number in its label. Two
+/// directories can have one creation time, but the copy of a label is always created after it.
+uint64_t compute_copy_mask(const fs::path& directory, uint32_t ledger_version) {
+  const uint64_t hash = hash_creation_time(directory);
+  if (ledger_version < kLabelTimeVersion) return hash << 32;
+  return combine_seeds(hash, hash_creation_time(directory / kDiskLabelName)) << 32;
 }
 
 }  // namespace
@@ -61,7 +71,8 @@ std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
   if (!std::regex_search(fields, match, pattern)) return label;
   label.ledger_version = std::stoul(match[1]);
   if (match[3].matched)
-    label.disk_id = std::stoull(match[3], nullptr, 16) ^ hash_creation_time(directory);
+    label.disk_id =
+        std::stoull(match[3], nullptr, 16) ^ compute_copy_mask(directory, label.ledger_version);
   label.is_adopted = match[4].matched;
   if (label.ledger_version <= kNewestClusterVersion) return label;
   throw InputError(fmt::format(
@@ -72,14 +83,13 @@ std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
 
 // Builds before ledger version 5 compare the whole file with its first line, and so refuse it.
 void write_disk_label(const fs::path& directory, const DiskLabel& label) {
-  const std::string text = fmt::format("{}\nledger version {}\ndisk {:016x}{}\n", label.owner,
-                                       std::max<uint32_t>(label.ledger_version, kLedgerVersion),
-                                       label.disk_id ^ hash_creation_time(directory),
-                                       label.is_adopted ? " adopted" : "");
-  if (!fs::exists(directory / kDiskLabelName))
-    return replace_file(directory / kDiskLabelName, text);
+  const uint32_t version = std::max<uint32_t>(label.ledger_version, kLedgerVersion);
+  std::string text = fmt::format("{}\nledger version {}\n", label.owner, version);
+  if (!fs::exists(directory / kDiskLabelName)) replace_file(directory / kDiskLabelName, text);
   // A write in place needs no new block, so it also succeeds on a full disk.
   const auto file = create_file_system(directory)->open_file(kDiskLabelName, OpenMode::kExisting);
+  text += fmt::format("disk {:016x}{}\n", label.disk_id ^ compute_copy_mask(directory, version),
+                      label.is_adopted ? " adopted" : "");
   file->write(0, view_text(text));
   file->truncate(text.size());
   file->sync();
