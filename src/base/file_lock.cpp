@@ -20,11 +20,26 @@ bool FileLock::set_mode(Mode mode) {
   return false;
 }
 
-std::optional<pid_t> find_lock_holder(const std::filesystem::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+std::optional<pid_t> FileLock::find_holder() const {
   struct flock lock = {.l_type = F_WRLCK};
-  if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
-  return lock.l_pid;
+  check_system_call(fcntl(file_.get(), F_GETLK, &lock) == 0, "fcntl(F_GETLK)");
+  return lock.l_type == F_UNLCK ? std::nullopt : std::optional(lock.l_pid);
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& path,
+                                      std::error_code& error) try {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && (errno == ENOENT || errno == ENOTDIR)) return std::nullopt;
+  check_system_call(static_cast<bool>(file), "open");
+  return FileLock(std::move(file)).find_holder();
+} catch (const std::system_error& failure) {
+  error = failure.code();
+  return std::nullopt;
+}
+
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  return find_lock_holder(path, ignored_error);
 }
 
 }  // namespace talvik

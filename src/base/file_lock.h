@@ -25,6 +25,8 @@ class FileLock {
   /// Returns false at once if another process holds a conflicting lock. Throws std::system_error on
   /// any other failure.
   bool set_mode(Mode mode);
+  /// Like find_lock_holder, but throws std::system_error on failure.
+  std::optional<pid_t> find_holder() const;
   int get_descriptor() const { return file_.get(); }
 
  private:
@@ -32,7 +34,10 @@ class FileLock {
 };
 
 /// Returns a process that has locked `path`; its id is 0 if it is in another PID namespace. The
-/// calling process must not hold a lock on `path`.
+/// calling process must not hold a lock on `path`. Sets `error` if `path` exists and cannot be
+/// opened.
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& path, std::error_code& error);
+/// Likewise, for a caller that may take a failure for an unlocked file.
 std::optional<pid_t> find_lock_holder(const std::filesystem::path& path);
 
 }  // namespace talvik

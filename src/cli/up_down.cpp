@@ -82,7 +82,10 @@ SubcommandAction define_watchdog(CLI::App& parser) {
   parser.add_option_function<std::string>("--timeout", [options](const std::string& text) {
     options->stall_timeout = parse_duration(text);
   });
-  return [options] { return run_watchdog(*options); };
+  auto run_lock = std::make_shared<int>();
+  parser.add_option("--run-lock", *run_lock, "An inherited descriptor")->required();
+  return
+      [options, run_lock] { return run_watchdog(*options, FileLock(FileDescriptor(*run_lock))); };
 }
 
 const bool kRegistered =

@@ -269,8 +269,7 @@ void ClusterDriver::check_startup() {
   const auto status =
       monitor_ ? ControlClient(deployment_.config).get_status(kRequestTimeout) : std::nullopt;
   const bool is_confirmed = status && !status->is_unconfirmed;
-  if ((status && is_taking_data(*status)) ||
-      (!is_confirmed && is_run_lock_held(deployment_.data_directory))) {
+  if ((status && is_taking_data(*status)) || (!is_confirmed && cluster_.is_run_lock_held())) {
     is_starting_ = false;
     return;
   }

@@ -61,6 +61,7 @@ class ClusterDriver {
   bool is_settled(const ClusterStatus& status);
 
   LocalCluster& get_cluster() { return cluster_; }
+  const LocalCluster& get_cluster() const { return cluster_; }
   Duration get_startup_time() const { return startup_time_.value_or(Duration{}); }
 
  private:

@@ -1,10 +1,13 @@
 #include "deploy/data_directory.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <regex>
 
 #include "base/paths.h"
+#include "base/shared_memory.h"
 #include "config/disk_label.h"
 #include "config/load.h"
 
@@ -13,10 +16,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool is_node_directory(const fs::path& path) {
+  return std::regex_match(path.filename().string(), std::regex("(trigger|storage|etcd)-[0-9]+"));
+}
+
 std::optional<fs::path> find_node_directory(const fs::path& directory) {
-  const std::regex pattern("(trigger|storage|etcd)-[0-9]+");
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (std::regex_match(entry.path().filename().string(), pattern)) return entry.path();
+    if (is_node_directory(entry.path())) return entry.path();
   }
   return std::nullopt;
 }
@@ -37,6 +43,14 @@ void check_topology(const fs::path& directory, const ClusterConfig& previous,
   }
 }
 
+std::optional<pid_t> find_certain_lock_holder(const fs::path& path) {
+  std::error_code error;
+  const std::optional<pid_t> holder = find_lock_holder(path, error);
+  if (!error) return holder;
+  throw InputError(fmt::format("cannot tell whether a process has locked {}: {}", path.string(),
+                               error.message()));
+}
+
 }  // namespace
 
 FileLock lock_data_directory(const fs::path& directory) {
@@ -53,12 +67,30 @@ FileLock lock_data_directory(const fs::path& directory) {
 }
 
 std::optional<pid_t> find_launcher(const fs::path& directory) {
-  return find_lock_holder(directory / kLauncherLockName);
+  return find_certain_lock_holder(directory / kLauncherLockName);
+}
+
+void check_no_running_node(const fs::path& directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (!is_node_directory(entry.path())) continue;
+    const std::optional<pid_t> holder = find_certain_lock_holder(entry.path() / kNodeLockName);
+    if (!holder) continue;
+    throw InputError(fmt::format(
+        "process {} runs on {}, but no `talvik up` runs in {}; give the cluster file or the data "
+        "directory of the `talvik up` that started it, or stop its service",
+        *holder, entry.path().string(), directory.string()));
+  }
+}
+
+std::optional<DirectoryId> read_directory_id(const fs::path& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) return std::nullopt;
+  return DirectoryId(status.st_dev, status.st_ino);
 }
 
 DirectoryState get_directory_state(const fs::path& directory) {
   if (directory.empty()) return DirectoryState::kUnknown;
-  if (find_launcher(directory)) return DirectoryState::kRunning;
+  if (find_lock_holder(directory / kLauncherLockName)) return DirectoryState::kRunning;
   bool has_lock_file = false;
   std::error_code unreadable;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory, unreadable)) {
@@ -69,10 +101,12 @@ DirectoryState get_directory_state(const fs::path& directory) {
   return has_lock_file ? DirectoryState::kStopped : DirectoryState::kUnknown;
 }
 
-fs::path get_run_lock_path(const fs::path& directory) { return directory / "run.lock"; }
-
-bool is_run_lock_held(const fs::path& directory) {
-  return find_lock_holder(get_run_lock_path(directory)).has_value();
+FileLock open_run_lock(const fs::path& directory) {
+  const FileLock lock(directory / "run.lock");
+  // A readout gets its buffer as kInheritedDescriptor.
+  FileDescriptor file(fcntl(lock.get_descriptor(), F_DUPFD_CLOEXEC, kInheritedDescriptor + 1));
+  check_system_call(static_cast<bool>(file), "fcntl(F_DUPFD_CLOEXEC)");
+  return FileLock(std::move(file));
 }
 
 fs::path get_log_directory(const fs::path& directory) { return directory / "logs"; }

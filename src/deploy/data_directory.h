@@ -9,13 +9,20 @@ namespace talvik {
 /// Throws InputError if it is not writable or another launcher holds it.
 FileLock lock_data_directory(const std::filesystem::path& directory);
 
-/// Returns the launcher that holds the lock of `directory`.
+/// Returns the launcher that holds the lock of `directory`. Throws InputError if that is unknown.
 std::optional<pid_t> find_launcher(const std::filesystem::path& directory);
 
-/// Each readout of the launcher holds a shared lock on this file while a run needs its buffer.
-std::filesystem::path get_run_lock_path(const std::filesystem::path& directory);
-/// True while a run needs a readout of `directory`.
-bool is_run_lock_held(const std::filesystem::path& directory);
+/// Throws InputError if a node runs on a subdirectory of `directory`, or if that is unknown.
+void check_no_running_node(const std::filesystem::path& directory);
+
+/// Each readout of the launcher holds a shared lock on this file while a run needs its buffer. The
+/// readouts and the watchdog inherit the descriptor, because a mount or a deletion changes the file
+/// that its path names.
+FileLock open_run_lock(const std::filesystem::path& directory);
+
+using DirectoryId = std::pair<dev_t, ino_t>;
+/// Returns `std::nullopt` if `directory` is inaccessible.
+std::optional<DirectoryId> read_directory_id(const std::filesystem::path& directory);
 
 enum class DirectoryState : uint8_t {
   kUnknown,  ///< It has no node's lock file.

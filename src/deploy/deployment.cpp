@@ -141,6 +141,23 @@ Deployment deploy_hosts(const Config& cluster, const std::filesystem::path& file
   return deployment;
 }
 
+void reclaim_data_directory(Deployment& deployment, const std::filesystem::path& file) {
+  const std::filesystem::path& directory = deployment.data_directory;
+  FileLock lock = lock_data_directory(directory);
+  if (!is_cluster_file(file, directory)) {
+    const std::optional<Config> previous = std::filesystem::exists(get_cluster_file_path(directory))
+                                               ? read_previous_cluster(directory, deployment.config)
+                                               : std::nullopt;
+    if (previous && previous->cluster.name != deployment.config.cluster.name) {
+      throw InputError(fmt::format("{} now holds cluster.name={}, and not {}; mount the right disk",
+                                   directory.string(), previous->cluster.name,
+                                   deployment.config.cluster.name));
+    }
+    write_cluster_file(directory, deployment.config);
+  }
+  deployment.lock = std::move(lock);
+}
+
 void change_members(Deployment& deployment, const Config& next, const std::filesystem::path& file,
                     const std::string& host) {
   if (deployment.placement.has_value() != next.hosts.empty()) {

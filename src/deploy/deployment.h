@@ -55,6 +55,10 @@ std::vector<HostConfig> find_hosts(const Config& cluster, const std::string& nam
 Deployment deploy_hosts(const Config& cluster, const std::filesystem::path& file,
                         const std::vector<HostConfig>& hosts);
 
+/// Locks the directory that is now at `deployment.data_directory`, and gives it the cluster file.
+/// Throws std::runtime_error if it is not writable, or belongs to another launcher or cluster.
+void reclaim_data_directory(Deployment& deployment, const std::filesystem::path& file);
+
 /// Gives `deployment` and its cluster file the members of `next`, read from `file`. `host` is as
 /// for find_hosts. Throws InputError, and changes nothing, if running nodes cannot follow that
 /// change.

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeId, role, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessHandover::Entry, node, process_id,
                                                 buffer_descriptor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessHandover, entries, owner_pipe, watchdog_pipe,
-                                                watchdog_id)
+                                                watchdog_id, run_lock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SupervisorHandover, file, overrides, source_text,
                                                 listener_descriptor, processes)
 
@@ -40,8 +40,9 @@ std::vector<int> list_locks(const Deployment& deployment) {
 void set_inheritance(std::vector<int> descriptors, const SupervisorHandover& handover,
                      bool is_inherited) {
   const ProcessHandover& processes = handover.processes;
-  descriptors.insert(descriptors.end(), {handover.listener_descriptor, processes.owner_pipe[0],
-                                         processes.owner_pipe[1], processes.watchdog_pipe});
+  descriptors.insert(descriptors.end(),
+                     {handover.listener_descriptor, processes.owner_pipe[0],
+                      processes.owner_pipe[1], processes.watchdog_pipe, processes.run_lock});
   for (const ProcessHandover::Entry& entry : processes.entries)
     descriptors.push_back(entry.buffer_descriptor);
   for (const int descriptor : descriptors)

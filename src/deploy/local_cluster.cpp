@@ -1,5 +1,6 @@
 #include "deploy/local_cluster.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
 #include <sys/wait.h>
@@ -109,26 +110,30 @@ void LocalCluster::stop_all() {
 bool LocalCluster::start_node(NodeId node) {
   const std::filesystem::path& directory = deployment_.data_directory;
   ProcessEnvironment environment = get_environment_ ? get_environment_(node) : ProcessEnvironment{};
+  const int run_lock =
+      node.role == Role::kReadout ? processes_.get_run_lock().get_descriptor() : -1;
   SpawnOptions options{.arguments = {"node", std::string(get_role_name(node.role)), "--config",
                                      get_cluster_file_path(directory), "--log", get_log_path(node)},
                        .environment = std::move(environment.variables),
                        .log_path = get_log_path(node),
-                       .prepare = [descriptor = environment.network_namespace,
+                       .prepare = [descriptor = environment.network_namespace, run_lock,
                                    scheduling = scheduling_.get_scheduling(node)] {
                          apply_scheduling(scheduling);
-                         return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
+                         return (run_lock < 0 || fcntl(run_lock, F_SETFD, 0) == 0) &&
+                                (descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0);
                        }};
   std::vector<std::string>& arguments = options.arguments;
   if (node.role == Role::kReadout || node.role == Role::kTrigger)
     arguments.push_back(fmt::format("--create-error-status={}", kCreateErrorStatus));
   if (node.role == Role::kReadout) {
-    arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory),
+    arguments.insert(arguments.end(), {"--run-lock", fmt::format("/proc/self/fd/{}", run_lock),
                                        fmt::format("--stop-status={}", kStopStatus)});
   }
   if (node.role == Role::kReadout && deployment_.applies_fragment_faults)
     arguments.emplace_back("--fragment-faults");
   arguments.insert(arguments.end(), {"--id", std::to_string(node.index)});
   try {
+    std::filesystem::create_directory(get_log_directory(directory));
     processes_.start(node, options);
   } catch (const std::system_error& error) {
     // An exception would end the launcher, and with it the nodes that hold fragments.

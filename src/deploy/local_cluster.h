@@ -45,6 +45,8 @@ class LocalCluster {
   bool is_create_retry(NodeId node) const { return create_retry_nodes_.contains(node); }
   Time get_last_start_time() const { return last_start_time_; }
   const std::vector<Crash>& get_crashes() const { return crashes_; }
+  /// True while a run needs one of these readouts.
+  bool is_run_lock_held() const { return processes_.get_run_lock().find_holder().has_value(); }
   ProcessTable& get_processes() { return processes_; }
 
  private:

@@ -19,6 +19,7 @@ struct ProcessHandover {
   std::array<int, 2> owner_pipe{};  ///< See Watchdog.
   int watchdog_pipe = -1;
   pid_t watchdog_id = 0;
+  int run_lock = -1;  ///< See open_run_lock.
 };
 
 }  // namespace talvik

@@ -106,6 +106,7 @@ std::vector<NodeExit> ProcessTable::reap() {
     int wait_status = 0;
     rusage usage{};
     wait4(process_id, &wait_status, 0, &usage);
+    watchdog_.handle_exit(process_id);
     if (owner == group_owners_.end()) continue;
     const NodeId node = owner->second;
     cpu_seconds_[static_cast<size_t>(node.role)] +=
@@ -115,6 +116,7 @@ std::vector<NodeExit> ProcessTable::reap() {
     if (std::exchange(entries_.at(node).running, false)) exits.push_back({node, wait_status});
   }
   release_empty_groups();
+  watchdog_.restart_if_ended();
   return exits;
 }
 

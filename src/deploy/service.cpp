@@ -91,13 +91,19 @@ int run_supervisor(const Config& config, const ServiceOptions& options, int read
   });
 }
 
-std::filesystem::path find_service_directory(const ServiceOptions& options) {
-  if (!options.data_directory.empty()) return options.data_directory;
-  if (options.file.empty()) return ClusterConfig().data_directory;
-  if (std::filesystem::is_directory(options.file)) return options.file;
+/// Returns at least one. The tables of one machine may have one supervisor, or one each.
+std::vector<std::filesystem::path> list_service_directories(const ServiceOptions& options) {
+  if (!options.data_directory.empty()) return {options.data_directory};
+  if (options.file.empty()) return {ClusterConfig().data_directory};
+  if (std::filesystem::is_directory(options.file)) return {options.file};
   const Config config = load_service_config(options);
-  return config.hosts.empty() ? config.cluster.data_directory
-                              : find_hosts(config, options.host).front().data_directory;
+  if (config.hosts.empty()) return {config.cluster.data_directory};
+  std::vector<std::filesystem::path> directories;
+  for (const HostConfig& host : find_hosts(config, options.host)) {
+    if (std::ranges::count(directories, host.data_directory) == 0)
+      directories.push_back(host.data_directory);
+  }
+  return directories;
 }
 
 std::optional<pid_t> find_supervisor(const std::filesystem::path& directory) {
@@ -108,6 +114,20 @@ std::optional<pid_t> find_supervisor(const std::filesystem::path& directory) {
   if (supervisor && *supervisor <= 0)
     throw InputError("the supervisor runs in another container or host");
   return supervisor;
+}
+
+int stop_supervisor(pid_t supervisor, const std::filesystem::path& directory,
+                    const ServiceOptions& options) {
+  const std::optional<int> exit_status =
+      submit_request(supervisor, {.force = options.force, .timeout = options.timeout});
+  if (exit_status) return *exit_status;
+  // `talvik run` takes no requests; it drains on SIGTERM and prints its own result.
+  check_system_call(kill(supervisor, SIGTERM) == 0, fmt::format("kill {}", supervisor));
+  while (find_launcher(directory) == supervisor) std::this_thread::sleep_for(10ms);
+  throw std::runtime_error(
+      fmt::format("process {} has ended, but only its own output tells whether it drained the "
+                  "cluster: it is no `talvik up` of this release",
+                  supervisor));
 }
 
 }  // namespace
@@ -154,7 +174,7 @@ std::optional<int> resume_service(ServiceOptions options) {
 }
 
 int reload_service(const ServiceOptions& options) {
-  const std::filesystem::path directory = find_service_directory(options);
+  const std::filesystem::path directory = list_service_directories(options).front();
   SupervisorRequest request{.kind = SupervisorRequest::kReload,
                             .timeout = options.timeout,
                             .overrides = options.overrides};
@@ -167,22 +187,23 @@ int reload_service(const ServiceOptions& options) {
 }
 
 int stop_service(const ServiceOptions& options) {
-  const std::filesystem::path directory = find_service_directory(options);
-  const std::optional<pid_t> supervisor = find_supervisor(directory);
-  if (!supervisor) {
-    fmt::print("no cluster is running in {}\n", directory.string());
-    return 0;
+  std::vector<std::filesystem::path> directories = list_service_directories(options);
+  // A table that was never started has no directory. If none has one, the path is wrong.
+  const auto is_absent = [](const auto& path) { return !std::filesystem::is_directory(path); };
+  if (!std::ranges::all_of(directories, is_absent)) std::erase_if(directories, is_absent);
+  std::vector<std::filesystem::path> unsupervised_directories;
+  for (const std::filesystem::path& directory : directories) {
+    const std::optional<pid_t> supervisor = find_supervisor(directory);
+    if (!supervisor) {
+      unsupervised_directories.push_back(directory);
+    } else if (const int exit_status = stop_supervisor(*supervisor, directory, options)) {
+      return exit_status;
+    }
   }
-  const std::optional<int> exit_status =
-      submit_request(*supervisor, {.force = options.force, .timeout = options.timeout});
-  if (exit_status) return *exit_status;
-  // `talvik run` takes no requests; it drains on SIGTERM and prints its own result.
-  check_system_call(kill(*supervisor, SIGTERM) == 0, fmt::format("kill {}", *supervisor));
-  while (find_launcher(directory) == supervisor) std::this_thread::sleep_for(10ms);
-  throw std::runtime_error(
-      fmt::format("process {} has ended, but only its own output tells whether it drained the "
-                  "cluster: it is no `talvik up` of this release",
-                  *supervisor));
+  std::ranges::for_each(unsupervised_directories, check_no_running_node);
+  if (unsupervised_directories == directories)
+    fmt::print("no cluster is running in {}\n", directories.front().string());
+  return 0;
 }
 
 }  // namespace talvik

@@ -65,6 +65,7 @@ int Supervisor::supervise_nodes() {
   resume_retirements();
   std::optional<Result> result;
   while (!result) {
+    follow_data_directory();
     driver_.advance();
     if (auto client = listener_.accept_client()) handle_request(std::move(*client));
     stop_requests_.remove_if(
@@ -109,6 +110,19 @@ void Supervisor::update_monitor() {
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
   next_report_time_ = get_monotonic_time() + kWaitMessageInterval;
+}
+
+void Supervisor::follow_data_directory() try {
+  const std::optional<DirectoryId> id = read_directory_id(deployment_.data_directory);
+  if (!id || id == directory_id_) return;
+  reclaim_data_directory(deployment_, options_.file);
+  directory_id_ = id;
+  directory_error_.clear();
+  console_.print_message(fmt::format("{} is another directory now, and the supervisor uses that",
+                                     deployment_.data_directory.string()));
+} catch (const std::runtime_error& error) {
+  if (std::exchange(directory_error_, error.what()) != error.what())
+    console_.print_message(directory_error_);
 }
 
 void Supervisor::follow_upgrade() try {
@@ -206,6 +220,6 @@ bool Supervisor::is_drained() const {
   return (status != nullptr && !status->is_unconfirmed) || !holds_fragments();
 }
 
-bool Supervisor::holds_fragments() const { return is_run_lock_held(deployment_.data_directory); }
+bool Supervisor::holds_fragments() const { return driver_.get_cluster().is_run_lock_held(); }
 
 }  // namespace talvik

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "deploy/cluster_driver.h"
+#include "deploy/data_directory.h"
 #include "deploy/service.h"
 #include "deploy/supervisor_channel.h"
 
@@ -36,6 +37,8 @@ class Supervisor {
   bool is_whole_cluster() const { return deployment_.is_whole_cluster(); }
   void handle_request(SupervisorClient client);
   void update_monitor();
+  /// Moves to the directory that a mount or a rename has put at the path of the data directory.
+  void follow_data_directory();
   /// Executes the installed program once all nodes run it, and nothing else is in progress.
   void follow_upgrade();
   /// True if the cluster has made no progress for the timeout of `request`, or else
@@ -85,6 +88,8 @@ class Supervisor {
   Result selection_result_;               // Its message follows that of the reload.
   std::optional<Time> edit_check_end_;    // Set while apply_common_edit is undecided.
   Time next_edit_check_time_;
+  std::optional<DirectoryId> directory_id_ = read_directory_id(deployment_.data_directory);
+  std::string directory_error_;  // Why follow_data_directory failed last, or empty.
   bool is_monitoring_ = false;
   Time next_report_time_;
   Time next_upgrade_check_time_;

@@ -25,17 +25,19 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kDefaultStopTimeout = 5s;
+constexpr Duration kRestartInterval = 1s;
 constexpr const char* kWaitReason =
     "the launcher has ended, and the run in progress needs its readouts";
 
 /// Keeps the nodes of a launcher that has ended, and answers `talvik down` in its stead.
 class OrphanKeeper {
  public:
-  explicit OrphanKeeper(const WatchdogOptions& options) : options_(options) {}
+  OrphanKeeper(const WatchdogOptions& options, const FileLock& run_lock)
+      : options_(options), run_lock_(run_lock) {}
 
   /// Returns false once the nodes are to end.
   bool advance() {
-    if (!is_run_lock_held(options_.data_directory)) {
+    if (!run_lock_.find_holder()) {
       for (const auto& [client, time] : stop_requests_) client.send_reply("stopped the nodes", 0);
       return false;
     }
@@ -97,6 +99,7 @@ class OrphanKeeper {
   }
 
   const WatchdogOptions& options_;
+  const FileLock& run_lock_;
   std::optional<FileLock> lock_;
   std::optional<SupervisorListener> listener_;
   std::optional<Config> config_;
@@ -107,7 +110,7 @@ class OrphanKeeper {
 
 void end_watchdog(pid_t process_id) {
   // If the watchdog has been reaped, its id may belong to another process by now.
-  if (waitpid(process_id, nullptr, WNOHANG) == 0) {
+  if (process_id != 0 && waitpid(process_id, nullptr, WNOHANG) == 0) {
     kill(process_id, SIGKILL);
     waitpid(process_id, nullptr, 0);
   }
@@ -116,20 +119,13 @@ void end_watchdog(pid_t process_id) {
 }  // namespace
 
 Watchdog::Watchdog(const WatchdogOptions& options, const std::optional<ProcessHandover>& adopted)
-    : owner_pipe_(adopted ? std::pair(FileDescriptor(adopted->owner_pipe[0]),
+    : options_(options),
+      run_lock_(adopted ? FileLock(FileDescriptor(adopted->run_lock))
+                        : open_run_lock(options.data_directory)),
+      owner_pipe_(adopted ? std::pair(FileDescriptor(adopted->owner_pipe[0]),
                                       FileDescriptor(adopted->owner_pipe[1]))
                           : create_pipe()) {
-  auto [read_end, write_end] = create_pipe();
-  launcher_pipe_ = std::move(write_end);
-  SpawnOptions spawn{.arguments = {"watchdog", options.data_directory},
-                     .log_path = "/dev/null",
-                     .prepare = [input = read_end.get(), owner = owner_pipe_.second.get()] {
-                       return dup2(input, STDIN_FILENO) >= 0 && fcntl(owner, F_SETFD, 0) == 0;
-                     }};
-  if (options.stops_run) spawn.arguments.emplace_back("--stop-run");
-  if (options.stall_timeout)
-    spawn.arguments.push_back(fmt::format("--timeout={}ms", *options.stall_timeout / 1ms));
-  process_id_ = spawn_talvik(spawn);
+  start_process();
   if (!adopted) return;
   end_watchdog(adopted->watchdog_id);
   close(adopted->watchdog_pipe);
@@ -137,7 +133,38 @@ Watchdog::Watchdog(const WatchdogOptions& options, const std::optional<ProcessHa
 
 Watchdog::~Watchdog() { end_watchdog(process_id_); }
 
-int run_watchdog(const WatchdogOptions& options) {
+void Watchdog::start_process() {
+  auto [read_end, write_end] = create_pipe();
+  launcher_pipe_ = std::move(write_end);
+  const int run_lock = run_lock_.get_descriptor();
+  SpawnOptions spawn{
+      .arguments = {"watchdog", options_.data_directory, fmt::format("--run-lock={}", run_lock)},
+      .log_path = "/dev/null",
+      .prepare = [input = read_end.get(), owner = owner_pipe_.second.get(), run_lock] {
+        return dup2(input, STDIN_FILENO) >= 0 && fcntl(owner, F_SETFD, 0) == 0 &&
+               fcntl(run_lock, F_SETFD, 0) == 0;
+      }};
+  if (options_.stops_run) spawn.arguments.emplace_back("--stop-run");
+  if (options_.stall_timeout)
+    spawn.arguments.push_back(fmt::format("--timeout={}ms", *options_.stall_timeout / 1ms));
+  process_id_ = spawn_talvik(spawn);
+}
+
+void Watchdog::handle_exit(pid_t process_id) {
+  if (process_id == process_id_) process_id_ = 0;
+}
+
+void Watchdog::restart_if_ended() try {
+  const Time now = get_monotonic_time();
+  if (process_id_ != 0 || now < next_start_time_) return;
+  next_start_time_ = now + kRestartInterval;
+  start_process();
+} catch (const std::system_error& error) {
+  // An exception would end the launcher, and with it the nodes that hold fragments.
+  fmt::print(stderr, "cannot restart the watchdog: {}\n", error.what());
+}
+
+int run_watchdog(const WatchdogOptions& options, const FileLock& run_lock) {
   // A signal that ends the launcher must not end the watchdog too.
   sigset_t signals;
   sigfillset(&signals);
@@ -152,7 +179,7 @@ int run_watchdog(const WatchdogOptions& options) {
     std::ofstream(get_log_directory(options.data_directory) / "launcher.log", std::ios::app)
         << "watchdog: " << message << "\n";
   };
-  for (OrphanKeeper keeper(options); !keeper.has_stalled();
+  for (OrphanKeeper keeper(options, run_lock); !keeper.has_stalled();
        std::this_thread::sleep_for(kPollInterval)) {
     try {
       if (!keeper.advance()) return 0;
