@@ -98,18 +98,19 @@ class LuminosityBlockWriter {
     for (auto& [stream, writer] : writers_)
       manifest_.files.push_back(writer.finish_file(lost_events));
     std::vector<VerifiedCopy> copies;
-    for (const Target& target : targets_) {
-      try {
-        copies.push_back(publish_copy(target, lost_events));
-      } catch (const std::system_error&) {
-        target.directory.check_claim();
-        if (!target.partial.is_revoked()) throw;
-        throw EventReadError(fmt::format(
-            "run={} luminosity_block={} was taken over by another process at {}", manifest_.run,
-            manifest_.luminosity_block, target.directory.get_path().string()));
-      }
-    }
+    for (const Target& target : targets_) copies.push_back(publish_copy(target, lost_events));
     return copies;
+  }
+
+  /// Throws EventReadError if another job has revoked this one's right to publish.
+  void check_not_revoked() const {
+    for (const Target& target : targets_) {
+      target.directory.check_claim();
+      if (!target.partial.is_revoked()) continue;
+      throw EventReadError(fmt::format(
+          "run={} luminosity_block={} was taken over by another process at {}", manifest_.run,
+          manifest_.luminosity_block, target.directory.get_path().string()));
+    }
   }
 
  private:
@@ -245,7 +246,12 @@ std::vector<VerifiedCopy> write_block(const Dataset& source,
     }
   }
   if (salvager) confirm_loss(source, expected, unserved_events, options, salvager->get_failures());
-  return writer.publish_block(lost_events);
+  try {
+    return writer.publish_block(lost_events);
+  } catch (const std::system_error&) {
+    writer.check_not_revoked();
+    throw;
+  }
 }
 
 /// Returns the directories that hold the names of a block's files, each before its parent.

@@ -11,15 +11,14 @@ from run_support import start_run, stop_run
 SETTINGS = {"trigger.duration": None}
 
 
-def start_hosts(cluster, second_host_nodes, is_one_launcher=False):
-    """Returns the data directory of the second [[host]] table."""
-    first_host_nodes = [role for role in ("trigger", "manager", "etcd", "readout", "filter",
-                                          "storage") if role not in second_host_nodes]
+def start_hosts(cluster, is_one_launcher=False):
+    """Returns the data directory of the second [[host]] table, which has the readouts."""
+    host_nodes = [["trigger", "manager", "etcd", "filter", "storage:0"], ["readout", "storage:1"]]
     token_path = cluster.directory / "api_token"
     token_path.write_text("0123456789abcdef0123456789abcdef\n")
     tables = [{"address": f"127.0.1.{index + 1}", "nodes": nodes,
                "data_directory": cluster.data_directory / f"host-{index}"}
-              for index, nodes in enumerate([first_host_nodes, second_host_nodes])]
+              for index, nodes in enumerate(host_nodes)]
     cluster.config_path = cluster.write_scenario(
         {**SETTINGS, "security.api_token_file": token_path, "host": tables})
     for options in [[]] if is_one_launcher else [["--host", table["address"]] for table in tables]:
@@ -46,7 +45,7 @@ def find_process(cluster, subcommand, argument):
 
 
 def test_keep_and_restart_readouts_after_a_mount_on_the_data_directory(cluster, network, mounts):
-    directory = start_hosts(cluster, ["readout"])
+    directory = start_hosts(cluster)
     log_path = mount_empty_disk(cluster, directory)
     start_run(cluster)
     refusal = cluster.call("down", "--data", directory, "--timeout", "200ms", check=False)
@@ -61,7 +60,7 @@ def test_keep_and_restart_readouts_after_a_mount_on_the_data_directory(cluster, 
 
 
 def test_keep_readouts_of_killed_launcher_after_its_watchdog_was_killed(cluster, network):
-    directory = start_hosts(cluster, ["readout"])
+    directory = start_hosts(cluster)
     start_run(cluster)
     (directory / "run.lock").unlink()
     first_watchdog = find_process(cluster, "watchdog", str(directory))
@@ -84,7 +83,7 @@ def test_restart_node_after_the_logs_were_removed(cluster):
 
 
 def test_refuse_down_of_directory_whose_nodes_have_another_launcher(cluster, network):
-    directory = start_hosts(cluster, ["storage"], is_one_launcher=True)
+    directory = start_hosts(cluster, is_one_launcher=True)
     refusal = cluster.call("down", "--data", directory, check=False)
     assert refusal.returncode == 2 and f"runs on {directory}/storage-" in refusal.stderr
     cluster.call("down", cluster.config_path)
@@ -92,6 +91,6 @@ def test_refuse_down_of_directory_whose_nodes_have_another_launcher(cluster, net
 
 
 def test_stop_each_local_launcher_of_a_cluster_file(cluster, network):
-    start_hosts(cluster, ["storage"])
+    start_hosts(cluster)
     cluster.call("down", cluster.config_path)
     assert not cluster.find_node("storage:0") and not cluster.find_node("manager:0")

@@ -25,7 +25,7 @@ def find_learner(members):
 
 def test_keep_five_voters_while_another_learner_blocks_two_rejoins(tmp_path):
     # The long timeout keeps a loaded host from causing a cold start, which drops the learner.
-    settings = '[etcd]\nstall_timeout = "10m"'
+    settings = '[etcd]\nstall_timeout = "10min"'
     with EtcdCluster(tmp_path, LoopbackNetwork(), member_count=5, settings=settings) as members:
         members.start_all()
         members.append_entries(10)

@@ -61,8 +61,7 @@ class EventSalvageTest : public RecordedRunTest {
 
   /// Returns the number of lost events.
   uint64_t transfer_to(const std::vector<ClaimedDirectory>& directories) const {
-    return transfer_block(source_, expected_, directories,
-                          {.allow_lost_events = true})
+    return transfer_block(source_, expected_, directories, {.allow_lost_events = true})
         .verified.lost_count;
   }
 

@@ -253,10 +253,8 @@ TEST_F(TransferTest, keep_earlier_files_of_a_block_whose_events_are_now_lost) {
   run_.write_files(directory_);
   options_.allow_lost_events = true;
   EXPECT_TRUE(transfer_and_prune());
-  const fs::path stream_directory = get_file(1, "physics").parent_path();
-  const std::string kept_name = list_names(stream_directory).at(2);
-  ASSERT_THAT(kept_name, HasSubstr("block-000001-physics.tvx.replaced-"));
-  EXPECT_EQ(read_contents(stream_directory / kept_name), expected);
+  EXPECT_EQ(read_contents(get_file(1, "physics")), expected);
+  EXPECT_THAT(audit_destination(), IsEmpty());
 }
 
 TEST_F(TransferTest, write_again_what_changes_between_its_verification_and_the_deletion) {
