@@ -1,5 +1,5 @@
 // A disk id names one directory. `talvik format` draws its low half. Its high half also depends on
-// the directory's creation time, so it differs between a directory and each of its copies.
+// creation times, so it differs between a directory and each of its copies.
 #pragma once
 
 #include <cstdint>

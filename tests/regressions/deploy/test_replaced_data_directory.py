@@ -6,7 +6,7 @@ import signal
 
 from harness import wait_until
 from namespaces import run_tool
-from run_support import start_run, stop_run
+from run_support import start_run
 
 SETTINGS = {"trigger.duration": None}
 
@@ -55,7 +55,7 @@ def test_keep_and_restart_readouts_after_a_mount_on_the_data_directory(cluster, 
     os.kill(find_process(cluster, "up", "127.0.1.2"), signal.SIGTERM)
     wait_until(lambda: "waiting: the run in progress needs" in log_path.read_text())
     cluster.wait_for_events()
-    stop_run(cluster)
+    cluster.control("stop", "--timeout", "120s")
     wait_until(lambda: not cluster.find_node("readout:0"))
 
 
@@ -71,7 +71,7 @@ def test_keep_readouts_of_killed_launcher_after_its_watchdog_was_killed(cluster,
     wait_until(lambda: "watchdog: the launcher has ended"
                in (directory / "logs/launcher.log").read_text())
     cluster.wait_for_events()
-    stop_run(cluster)
+    cluster.control("stop", "--timeout", "120s")
     assert cluster.wait_for_status(bool)["incomplete"] == 0
 
 
