@@ -340,6 +340,9 @@ def faulty_runs(cluster):
     return cluster
 
 
+ACCEPTED_LOSS_ERROR = "run=3: the luminosity blocks 0 to 0 have lost events"
+
+
 def check_faulty_runs(cluster):
     for run in (1, 2, 3):
         arguments = [cluster.data_directory, "--run", run]
@@ -349,7 +352,10 @@ def check_faulty_runs(cluster):
                     == read_answer(cluster, command[0], run))
         expected = json.loads(read_answer(cluster, "audit", run))
         del expected["audit"]["ledger_entries"]
-        check_contains(audit_runs(cluster, "--run", run), expected)
+        if run == 3:  # The released audit overlooked the loss that its ledger records.
+            expected["audit"].update(ok=False, error_count=1, errors=[ACCEPTED_LOSS_ERROR])
+        result = cluster.call("audit", *arguments, "--json", check=run != 3)
+        check_contains(json.loads(result.stdout), expected)
 
 
 def test_repeat_released_answers_for_a_replaced_disk_a_menu_and_lost_events(faulty_runs):
@@ -373,7 +379,8 @@ def test_continue_released_open_run_with_its_configured_menu(faulty_runs):
     assert released and not any("trigger_record_lost" in row["flags"] for row in continued)
     assert ([(row["event"], row["outcome"]) for row in continued[:len(released)]]
             == [(row["event"], row["outcome"]) for row in released])
-    cluster.audit()
+    report = cluster.call("audit", cluster.data_directory, "--json", check=False).stdout
+    assert json.loads(report)["audit"]["errors"] == [ACCEPTED_LOSS_ERROR]
     cluster.call("audit", destination, "--run", 4)
     prescales = talvik.Run(cluster.data_directory, 5).load_path_counts()["prescale"]
     assert (prescales[:, 0] == 3).all()
