@@ -49,8 +49,9 @@ class EventSalvageTest : public RecordedRunTest {
     for (const fs::path& path :
          list_files(fmt::format("storage-{}/events", batch.nodes.at(copy_index)))) {
       const Bytes bytes = read_local_file(path).value();
-      const auto found = std::ranges::search(bytes, event.fragments.front());
-      if (!found.empty()) return flip_byte(path, found.begin() - bytes.begin() + distance);
+      const Bytes& fragment = event.fragments.front();
+      const auto found = std::search(bytes.begin(), bytes.end(), fragment.begin(), fragment.end());
+      if (found != bytes.end()) return flip_byte(path, found - bytes.begin() + distance);
     }
     FAIL() << "no file has event=" << event.event;
   }
@@ -70,7 +71,7 @@ class EventSalvageTest : public RecordedRunTest {
   }
 
   std::shared_ptr<SearchedNode> observe_node(uint16_t index) {
-    const auto node = std::make_shared<SearchedNode>(source_.storage_nodes.at(index));
+    auto node = std::make_shared<SearchedNode>(source_.storage_nodes.at(index));
     source_.storage_nodes.at(index) = node;
     return node;
   }
