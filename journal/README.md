@@ -29,6 +29,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [trigger-lineage](trigger-lineage.md): A replaced trigger disk that returns
 - [trigger-checksums](trigger-checksums.md): The ledger commits a checksum of each trigger file
 - [raw-tail](raw-tail.md): Triggers without a record: agreement, a lower bound, and raw fragments
+- [raw-credit](raw-credit.md): A fragment is freed only if an event or a raw batch has it
 - [durable-luminosity](durable-luminosity.md): Luminosity that survives the trigger's disk
 - [run-time-accounting](run-time-accounting.md): Live, dead and paused time
 - [unmeasured-time](unmeasured-time.md): Unmeasured time, and blame on direct evidence

@@ -87,7 +87,6 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - Seen: a repaired required source of a rare trigger type holds the run for 14 to 27 s. [sources]
 - Seen: with slow front ends, no trigger fired for 25 s after a restart of the trigger node and a resync. [sources]
 - Each reading with a new veto waits 20 ms, which hardware that always has vetoes pays in latency and credit. [witnesses]
-- The example's source connects only at `START` and `JOIN`. A power loss between its `START` and the trigger's leaves that link dead until the readout restarts. [exports]
 - A worker group whose replacements all report a new calibration fails, and never reloads. [identity]
 - Seen: a node that restarts fails if the library of its cluster file was deleted, although no run uses it. [connectors]
 - The first sample request assumes events of 1 MB, so events of 16 MiB may overflow a filter's send queue. [connectors]

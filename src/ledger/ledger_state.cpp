@@ -19,6 +19,8 @@ constexpr size_t kRecentRequestCount = 2048;
 // releases an interval of this length.
 constexpr uint64_t kMinReleasedEventCount = 32;
 constexpr size_t kMinReleaseExceptions = 16;
+// Adds at most 32 KiB to a checkpoint.
+constexpr size_t kMaxMissingIntervalCount = 2048;
 
 /// Returns the first event to which a mask or unmask command applies, the id of a restart, or 0
 /// for another `record`.
@@ -208,6 +210,7 @@ StorageState LedgerState::get_storage(uint16_t node) const {
 
 void LedgerState::apply(const BlockOutcome& outcome) {
   counts.add_outcome(outcome);
+  missing_events.value.add_outcome(outcome, kMaxMissingIntervalCount);
   masked_rejected_count += count_masked_rejections(outcome);
   transfer_backlog.open_bytes += estimate_kept_bytes(outcome);
 }
@@ -243,6 +246,7 @@ void LedgerState::apply(const RunStart& start) {
   decided_above.clear();
   counts = {};
   masked_rejected_count = 0;
+  missing_events = {};
   filter_changes.clear();
   luminosity = {.first_event = first_event, .end_event = first_event};
   pending_blocks = {.open = {run, luminosity}};

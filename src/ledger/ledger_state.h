@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/ledger_file.h"
+#include "ledger/missing_events.h"
 
 namespace talvik {
 
@@ -91,8 +92,9 @@ struct LedgerState {
   std::optional<PrescaleRequest> pending_prescales;  ///< Until its PrescaleChange.
   /// Up to two versions of each block since the last committed one; sorted by block.
   std::vector<ConditionsRecord> conditions;
-  std::vector<NodeDisk> node_disks;  ///< All, in the order of their records.
-  Since<7, NodeRestart> restart;     ///< The latest.
+  std::vector<NodeDisk> node_disks;            ///< All, in the order of their records.
+  Since<7, NodeRestart> restart;               ///< The latest.
+  Since<7, MissingEventTable> missing_events;  ///< Of the latest run.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -100,7 +102,8 @@ struct LedgerState {
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
                 latest_menu_generation, state_changes, earlier_followed_runs, filter_changes,
-                retired_storage_nodes, pending_prescales, conditions, node_disks, restart)
+                retired_storage_nodes, pending_prescales, conditions, node_disks, restart,
+                missing_events)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.

@@ -66,7 +66,7 @@ void ReadoutProcess::watch_sources() {
     if (std::ranges::any_of(readouts_, &Readout::awaits_fragments))
       spdlog::warn("this exit may miss fragments: no hold of the trigger was completed");
     if (std::ranges::any_of(readouts_, &Readout::has_unsaved_raw_fragments))
-      spdlog::warn("this exit loses raw fragments: no manager has confirmed that they are saved");
+      spdlog::warn("unsaved raw fragments stay in the buffer for the next process");
     loop_.stop();
     return kNever;
   });

@@ -21,7 +21,7 @@ struct ManagerStatus {
   Duration run_duration{};
   std::optional<Duration> run_time;  ///< A lower bound of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
-  ReleaseState released;             ///< Includes the events below `decided_below`.
+  ReleaseState released;             ///< Includes those, unless `missing_events` would be too long.
   std::vector<SourceId> down_sources;
   std::vector<SourceId> masked_sources;    ///< Masked for the events that are triggered now.
   std::vector<SourceId> unneeded_sources;  ///< Masked for every undecided and future event.
@@ -49,12 +49,17 @@ struct ManagerStatus {
   bool is_outage = false;
   /// No batch can get two copies. The manager defers the kept events, so that filters go on.
   bool is_storage_absent = false;
+  /// Only for a readout: a set with each event of `released`, from its ReadoutStatus::freed_below
+  /// on, whose outcome lacks its unmasked source. It saves those fragments raw.
+  std::vector<EventInterval> missing_events;
+  /// Only for a readout, with `is_count_final`: no outcome from this event on lacks its source.
+  EventNumber missing_end = 0;
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, unneeded_sources,
                 serving_sources, probed_sources, writable_storage, bottleneck, last_retired_run,
                 fired_end, last_stamp, is_held_for_resync, trigger, ledger_id, repair_reserve_bytes,
                 assigned_end, is_count_final, run_id, cluster_version, closed_block_count,
-                is_outage, is_storage_absent)
+                is_outage, is_storage_absent, missing_events, missing_end)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

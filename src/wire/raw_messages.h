@@ -6,14 +6,6 @@
 
 namespace talvik {
 
-/// Manager to readout, before it commits outcomes that lack the source as desynchronized.
-struct RawRequest {
-  static constexpr MessageType kType = MessageType::kRawRequest;
-  RunNumber run = 0;
-  EventRange events;
-  TALVIK_FIELDS(run, events)
-};
-
 /// Readout to any filter, repeated until a RawCommit follows. The payload is the fragments.
 struct RawWrite {
   static constexpr MessageType kType = MessageType::kRawWrite;

@@ -66,10 +66,14 @@ struct ReadoutStatus {
       0;  ///< The part of `held_bytes` by which an outage has raised the capacity.
   EventNumber held_end = 0;  ///< It holds no fragment of this or a later event.
   Duration manager_time{};   ///< ManagerStatus::send_time of the last one that it has received.
+  /// It has freed the fragment of each lower event, or has queued it as raw. This acknowledges
+  /// ManagerStatus::missing_events.
+  EventNumber freed_below = 0;
+  bool has_raw_fragments = false;  ///< Its queue has uncommitted ones.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
                 counters, capacity_end, is_source_silent, sample_result, resync_count, health,
                 plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail,
-                outage_bytes, held_end, manager_time)
+                outage_bytes, held_end, manager_time, freed_below, has_raw_fragments)
 };
 
 }  // namespace talvik

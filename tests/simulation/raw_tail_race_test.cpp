@@ -1,7 +1,5 @@
 // Fragments that enter no event are saved raw. The checkers require that of each one beyond the
 // run's count, and compare the raw batches with the disks.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/hardware_fixture.h"
 #include "talvik/counter.h"
 
@@ -256,7 +254,6 @@ TEST_P(RawTailRace, SaveRawFragmentsBeforePlannedExitWithoutTriggerNode) {
   for (const int64_t stamp_ns : stamps_ns) EXPECT_TRUE(run.raw_fragments.contains({1, stamp_ns}));
 }
 
-// Expected failure: raw fragments wait in the memory of the process, which exits after 1 s.
 TEST_P(RawTailRace, KeepRawFragmentsAcrossPlannedExitWhileNoFilterWorks) {
   start_hardware();
   for (const NodeId node : cluster->get_nodes()) {
@@ -265,8 +262,7 @@ TEST_P(RawTailRace, KeepRawFragmentsAcrossPlannedExitWhileNoFilterWorks) {
   const int64_t stamp_ns = create_raw_fragment();
   restart_readout();
   for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
-  const bool is_saved = finish_test().raw_fragments.contains({1, stamp_ns});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  EXPECT_TRUE(finish_test().raw_fragments.contains({1, stamp_ns}));
 }
 
 TEST_P(RawTailRace, SaveNothingRawInHealthyRun) {

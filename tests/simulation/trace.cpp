@@ -87,11 +87,10 @@ std::string describe_message(const Message& message) {
                     BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
                     CreditPoll, CreditPollResult, WriteQueueHeartbeat, BatchWriteResult,
                     StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
-                    LedgerFileResponse, RawRequest, RawWrite, RawReport, RawCommit, FetchRequest,
-                    FetchResponse, CopyRequest, CopyResponse, FilterExclusion, PoolLayout,
-                    SlotOffer, PoolProbe, SlotDemand, SlotGrant, SelectionTask, SelectionResult,
-                    WinningEvents, HistogramReport, HistogramTotals, RestartRequest, RestartReport>(
-          message));
+                    LedgerFileResponse, RawWrite, RawReport, RawCommit, FetchRequest, FetchResponse,
+                    CopyRequest, CopyResponse, FilterExclusion, PoolLayout, SlotOffer, PoolProbe,
+                    SlotDemand, SlotGrant, SelectionTask, SelectionResult, WinningEvents,
+                    HistogramReport, HistogramTotals, RestartRequest, RestartReport>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

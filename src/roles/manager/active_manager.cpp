@@ -49,7 +49,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       bottleneck_(
           {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
           now),
-      raw_batches_(settings_, ledger_, sources_, transport, now),
+      raw_batches_(settings_, ledger_, sources_, missing_events_, transport, now),
       restarts_(settings_, ledger_, processes_, now),
       start_time_(now),
       adoption_end_(now + settings.get_announcement_time() + settings.hedge_timeout / 2),
@@ -61,7 +61,9 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
 void ActiveManager::handle_connect(NodeId peer, Time now) {
   if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
   if (peer.role == Role::kFilter) scheduler_.get_wins().send_wins(peer.index, now);
-  transport_.send(peer, create_status(now));
+  ManagerStatus status = create_status(now);
+  if (peer.role == Role::kReadout) missing_events_.fill_status(peer.index, status);
+  transport_.send(peer, status);
 }
 
 void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
@@ -97,6 +99,7 @@ bool ActiveManager::handle_message(const Frame& frame, Time now) {
       is_progress_stale_ = true;
       return dispatch_message<ReadoutStatus>(frame, [&](const auto& status) {
         sources_.handle_status(frame.peer.index, status, now);
+        missing_events_.handle_status(frame.peer.index, status);
         if (status.run == ledger_.run) clock_.add_readout_sample(status.run_time, now);
       });
     case Role::kFilter:
@@ -225,6 +228,7 @@ bool ActiveManager::is_current_run(RunNumber run) {
 
 void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   commit_time_ = now;
+  missing_events_.handle_commit(entry);
   assignments_.add_events(scheduler_.get_next_event());
   if (entry.previous_commit_time) has_untimed_outcomes_ = false;
   for (const LedgerRecord& record : entry.records) {
@@ -453,7 +457,7 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.writable_storage);
   encoder.write(status.is_storage_absent);
   const bool has_changed = state != broadcast_state_;
-  sources_.send_due_statuses(transport_, status, has_changed, now);
+  sources_.send_due_statuses(transport_, status, missing_events_, has_changed, now);
   const std::pair filter_sources(status.serving_sources, status.probed_sources);
   scheduler_.get_status_sender().set_status(
       status, std::exchange(filter_sources_, filter_sources) != filter_sources || has_changed,

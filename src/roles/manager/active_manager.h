@@ -90,6 +90,7 @@ class ActiveManager {
   SourceRecovery recovery_;
   uint64_t other_run_messages_ = 0;
   BottleneckMonitor bottleneck_;
+  MissingEventTracker missing_events_{ledger_};
   RawBatchRecorder raw_batches_;
   AssignmentEvidence assignments_;
   HistogramTotals histogram_totals_;  // Those of the storage node that covers most events.

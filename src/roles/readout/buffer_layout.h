@@ -5,7 +5,7 @@
 namespace talvik {
 
 /// Raise it with each change of the layout, of BufferHeader or of Chunk::Entry.
-inline constexpr uint32_t kBufferLayoutVersion = 1;
+inline constexpr uint32_t kBufferLayoutVersion = 2;
 
 /// Says whose fragments a buffer holds.
 struct BufferHeader {
@@ -28,7 +28,7 @@ struct BufferHeader {
 /// each chunk. Most of it is never touched, and zeros are an empty buffer.
 class BufferLayout {
  public:
-  static constexpr size_t kSpillAreaCount = 2;
+  static constexpr size_t kSpillAreaCount = 3;
   static constexpr size_t kSpillAreaChunkCount = 16;
   /// Includes the backup chunk.
   static constexpr size_t kSpillChunkCount = kSpillAreaCount * kSpillAreaChunkCount + 1;

@@ -50,6 +50,8 @@ class ChunkPool {
   SpillArea& get_spill_area() { return spill_area_; }
   /// For ConflictingFragments. The pool counts none of them.
   SpillArea& get_conflict_area() { return conflict_area_; }
+  /// Likewise for RawFragmentQueue.
+  SpillArea& get_raw_area() { return raw_area_; }
 
   /// Returns up to `count` buffers for talvik_fragment_batch, and none if the pool is full. The
   /// span is valid until the next call.
@@ -126,6 +128,7 @@ class ChunkPool {
   size_t free_chunk_slot_count_ = 0;
   SpillArea spill_area_;
   SpillArea conflict_area_;
+  SpillArea raw_area_;
   Chunk backup_chunk_;
   size_t held_bytes_ = 0;
   size_t large_fragment_count_ = 0;

@@ -27,14 +27,6 @@ ByteView ConflictingFragments::find_fragment(EventNumber event, Duration stamp) 
   return {};
 }
 
-std::vector<ByteView> ConflictingFragments::list_fragments(EventNumber first,
-                                                           EventNumber end) const {
-  std::vector<ByteView> copies;
-  for (auto entry = fragments_.lower_bound(first); entry != fragments_.lower_bound(end); ++entry)
-    copies.push_back(entry->second);
-  return copies;
-}
-
 void ConflictingFragments::remove_fragments(EventNumber first, EventNumber end) {
   auto entry = fragments_.lower_bound(first);
   while (entry != fragments_.end() && entry->first < end) {

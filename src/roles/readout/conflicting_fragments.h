@@ -19,7 +19,7 @@ class ConflictingFragments {
   void adopt_copy(EventNumber event, ByteView copy) { fragments_.emplace(event, copy); }
   /// Returns an empty view if there is none.
   ByteView find_fragment(EventNumber event, Duration stamp) const;
-  std::vector<ByteView> list_fragments(EventNumber first, EventNumber end) const;
+  bool contains(EventNumber event) const { return fragments_.contains(event); }
   void remove_fragments(EventNumber first, EventNumber end);
 
  private:

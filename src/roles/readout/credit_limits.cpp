@@ -41,7 +41,7 @@ void CreditLimits::raise_limits(const Occupancy& occupancy) {
     accepted_end_ =
         std::max(accepted_end_, std::min(occupancy.requested_end, base_limit + free_count));
   }
-  const uint64_t unread_count = count_events(base_limit, accepted_end_);
+  const uint64_t unread_count = count_events(occupancy.read_end, accepted_end_);
   credit_limit_ = std::max(
       credit_limit_, accepted_end_ - count_events(properties_.max_unread_fragments, unread_count));
 }

@@ -14,6 +14,7 @@ class CreditLimits {
  public:
   struct Occupancy {
     EventNumber base_limit = 0;     ///< The limit that needs no free slot.
+    EventNumber read_end = 0;       ///< SourceProperties::max_unread_fragments counts from here.
     uint64_t held_count = 0;        ///< Of fragments.
     EventNumber requested_end = 0;  ///< Filters have requested the lower events.
     const MovingAverage& mean_size;

@@ -64,34 +64,55 @@ void FragmentBuffer::close() {
   remove_fragments({0, UINT64_MAX});
 }
 
-void FragmentBuffer::save_raw_fragments(EventInterval events) {
+// With `may_wait`, it ends when the queue is half full. Returns the first event that it has not
+// passed, or `events.end`.
+EventNumber FragmentBuffer::move_to_raw_queue(EventInterval events, bool may_wait) {
   for (EventNumber event = index_.skip_gap(events.first);
        event < std::min(events.end, index_.get_end_event()); event = index_.skip_gap(event + 1)) {
-    if (const ByteView fragment = find_intact_fragment(event); !fragment.empty())
+    if (index_.find_fragment(event).empty()) continue;
+    if (may_wait && raw_.is_half_full()) return event;
+    // store_conflicting_fragment has queued all fragments of an event that has several.
+    if (const ByteView fragment = find_intact_fragment(event);
+        !fragment.empty() && !conflicts_.contains(event)) {
       raw_.add_fragment(fragment);
+    }
+    remove_fragments({event, event + 1});
   }
+  return events.end;
 }
 
-void FragmentBuffer::move_raw_tail(EventNumber end_event) {
+bool FragmentBuffer::move_raw_tail(EventNumber end_event, EventNumber missing_end) {
   // The limit ends the tail of a front end that never stops sending.
   if (!tail_) tail_ = {end_event, std::max(index_.get_end_event(), get_credit_limit())};
-  const EventNumber end = std::min(tail_->end, index_.get_end_event());
-  while (tail_->first < end && !raw_.has_closed_batch()) {
-    const EventInterval events{tail_->first, std::min(index_.skip_gap(tail_->first), end - 1) + 1};
-    save_raw_fragments(events);
-    // They were queued on arrival, but perhaps by a process that did not live to send them.
-    for (const ByteView copy : conflicts_.list_fragments(events.first, events.end))
-      raw_.add_fragment(copy);
-    remove_fragments(events);
-    tail_->first = events.end;
-  }
+  const EventNumber end =
+      std::clamp(index_.get_end_event(), tail_->first, std::max(tail_->first, tail_->end));
+  tail_->first = move_to_raw_queue({tail_->first, end}, true);
   resolve_below(resolved_below_);
+  if (!has_source_finished_ && !is_backlog_awaited(missing_end)) {
+    discard_withheld_fragments();
+    has_source_finished_ = true;
+  }
+  return has_source_finished_;
+}
+
+// The events that lack the source may have been decided without waiting for it, as after a restart
+// of this readout. It gets the same timeout for their fragments as for those of a pending event.
+bool FragmentBuffer::is_backlog_awaited(EventNumber missing_end) const {
+  if (!is_saving_raw() || properties_.needs_triggers || received_end_ >= missing_end) return false;
+  // A counter that lags never reaches `missing_end`.
+  if (final_event_ && position_.find_delivered_number(*final_event_)) return false;
+  return timeouts_.get_clock() < received_clock_ + settings_.source_timeout;
+}
+
+Duration FragmentBuffer::get_initial_silence() const {
+  if (received_end_ > 0 || !first_pending_clock_) return 0ns;
+  return timeouts_.get_clock() - *first_pending_clock_;
 }
 
 size_t FragmentBuffer::discard_from(EventNumber event) {
   const size_t count = index_.get_count();
-  save_raw_fragments({event, UINT64_MAX});
-  remove_fragments({event, UINT64_MAX});
+  discard_withheld_fragments();
+  move_to_raw_queue({event, UINT64_MAX}, false);
   resolve_below(resolved_below_);
   return count - index_.get_count();
 }
@@ -156,7 +177,7 @@ size_t FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Ti
     if (verify_fragment(other.empty() ? early : other)) {
       timeouts_.mark_overtaken(trigger.event);
     } else {
-      if (other.empty() && get_stamp(early) != stamp) discard_fragment(early);
+      if (!conflicts_.contains(trigger.event) && get_stamp(early) != stamp) discard_fragment(early);
       remove_fragments({trigger.event, trigger.event + 1});
     }
   }
@@ -228,7 +249,8 @@ void FragmentBuffer::set_excluded(bool is_excluded, Time now) {
 
 FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration> run_time,
                                                           Time now) {
-  timeouts_.advance_clock(!is_full_, now);
+  timeouts_.advance_clock(!is_full(), now);
+  if (!first_pending_clock_ && has_pending_events()) first_pending_clock_ = timeouts_.get_clock();
   is_gap_expected_ = expects_gaps(now);
   if (is_gap_expected_) {
     gaps_.set_expected_end(std::max(
@@ -238,8 +260,8 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   std::array<FragmentHeader*, kBatchSize> fragments{};
   for (size_t count = 1; count > 0;) {
     if (is_full_) free_memory_for_request(now);
-    result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
-    if (is_full_ || result.has_more_input) return result;
+    result.has_more_input = !is_full() && result.fragment_count >= kMaxFragmentsPerRead;
+    if (is_full() || result.has_more_input) return result;
     blocked_time_.reset();
     const std::span<const talvik_buffer> buffers = pool_.assign_buffers(properties_.buffer_count);
     const talvik_fragment_batch batch{.struct_size = sizeof batch,
@@ -255,6 +277,11 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
     if (count > 0)
       result.discarded_count += store_batch(std::span(fragments).first(count), run_time, now);
   }
+  // No later fragment may follow to show the numbers of the withheld ones.
+  if (const std::optional<EventNumber> end_event = position_.find_withheld_end()) {
+    result.discarded_count += store_withheld_fragments(*end_event);
+    resolve_below(resolved_below_);
+  }
   find_overtaken_events();
   resolve_final_events();
   // To declare the source down would hide the cause, which only a resync removes.
@@ -267,10 +294,26 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   return result;
 }
 
-void FragmentBuffer::release_events(std::span<const EventInterval> events, Time now) {
-  timeouts_.advance_clock(!is_full_, now);
-  for (const EventInterval interval : events) remove_fragments(interval, true);
+EventNumber FragmentBuffer::release_events(std::span<const EventInterval> events, Time now,
+                                           std::span<const EventInterval> missing_events) {
+  timeouts_.advance_clock(!is_full(), now);
+  for (EventInterval rest : events) {
+    auto missing = std::ranges::upper_bound(missing_events, rest.first, {}, &EventInterval::end);
+    for (; missing != missing_events.end() && missing->first < rest.end; ++missing)
+      remove_fragments({std::exchange(rest.first, missing->end), missing->first}, true);
+    remove_fragments(rest, true);
+  }
+  EventNumber first_kept = UINT64_MAX;
+  for (EventInterval rest : missing_events) {
+    while (first_kept == UINT64_MAX &&
+           (rest.first = released_.find_released(rest.first)) < rest.end) {
+      const EventNumber end = std::min(released_.find_unreleased(rest.first), rest.end);
+      rest.first = move_to_raw_queue({rest.first, end}, true);
+      if (rest.first < end) first_kept = rest.first;
+    }
+  }
   resolve_below(resolved_below_);
+  return first_kept;
 }
 
 // A previous process may have read fragments beyond the trigger's position. The source may yet
@@ -301,11 +344,8 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments,
     const MutableByteView fragment = receive_fragment(header);
     if (fragment.empty()) ++discarded_count;
     if (fragment.empty() || !position_.add_fragment(*header)) continue;
-    if (position_.has_withheld_fragments()) {
-      for (Bytes& withheld : position_.take_withheld_fragments(header->event)) {
-        discarded_count += store_fragment(withheld, false) ? 0 : 1;
-      }
-    }
+    if (position_.has_withheld_fragments())
+      discarded_count += store_withheld_fragments(header->event);
     sampler_.add_fragment(*header, run_time, now);
     discarded_count += store_fragment(fragment, true) ? 0 : 1;
   }
@@ -324,6 +364,18 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments,
   return discarded_count;
 }
 
+// Returns the number of discarded fragments.
+size_t FragmentBuffer::store_withheld_fragments(EventNumber next_event) {
+  size_t discarded_count = 0;
+  for (Bytes& withheld : position_.take_withheld_fragments(next_event))
+    discarded_count += store_fragment(withheld, false) ? 0 : 1;
+  return discarded_count;
+}
+
+void FragmentBuffer::discard_withheld_fragments() {
+  for (const Bytes& withheld : position_.take_withheld_fragments()) discard_fragment(withheld);
+}
+
 // Returns an empty view if the fragment's address or header is invalid.
 MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
   auto* start = reinterpret_cast<uint8_t*>(header);
@@ -340,6 +392,10 @@ MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
 bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   const EventNumber event = get_header(fragment).event;
   if (event >= get_plausible_end()) return discard_fragment(fragment);
+  if (event >= received_end_) {
+    received_end_ = event + 1;
+    received_clock_ = timeouts_.get_clock();
+  }
   if (event >= delivered_end_) record_newest_fragment(event);
   if (event < announced_.get_first_event()) return discard_fragment(fragment);
   const AnnouncedTriggers::Kind kind = announced_.get_kind(event);
@@ -380,7 +436,7 @@ bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
 
 // Returns false.
 bool FragmentBuffer::discard_fragment(ByteView fragment) {
-  if (!is_masked_ && !tail_) raw_.add_fragment(fragment);
+  if (is_saving_raw()) raw_.add_fragment(fragment);
   return false;
 }
 
@@ -400,10 +456,13 @@ bool FragmentBuffer::verify_fragment(ByteView fragment) {
 
 bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
   const EventNumber event = get_header(fragment).event;
-  // At most one of the two enters the event, and only a filter learns which.
+  if (!conflicts_.find_fragment(event, get_stamp(fragment)).empty()) return false;
+  // At most one of them enters the event, and only a filter learns which.
   discard_fragment(fragment);
+  const bool is_first_conflict = !conflicts_.contains(event);
   if (!conflicts_.add_fragment(event, fragment)) return false;
-  discard_fragment(index_.find_fragment(event));
+  if (const ByteView held = find_intact_fragment(event); is_first_conflict && !held.empty())
+    discard_fragment(held);
   record_delivery(event, false);
   return true;
 }
@@ -451,7 +510,7 @@ uint64_t FragmentBuffer::count_expected_fragments(EventNumber first, EventNumber
 
 void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
   const EventNumber first = std::max(timeouts_.get_triggered_end(), index_.get_end_event());
-  timeouts_.advance_clock(!is_full_, now);
+  timeouts_.advance_clock(!is_full(), now);
   if (end_event > get_credit_limit()) expect_gaps(now);
   if (expects_gaps(now)) gaps_.expect_below(end_event);
   gaps_.add_triggers(end_event);
@@ -561,8 +620,10 @@ void FragmentBuffer::update_limits() {
   pool_.compact_chunks(index_, resolved_below_ < get_capacity_end());
   is_full_ = pool_.get_free_slot_count() == 0;
   const uint64_t unanswered_count = announced_.count_unanswered(resolved_below_, UINT64_MAX);
-  limits_.raise_limits({resolved_below_ + early_count_ + unanswered_count, index_.get_count(),
-                        requested_end_, mean_size_});
+  // A front end may spend an entry of its memory on a trigger that it does not answer.
+  const EventNumber read_end = resolved_below_ + early_count_;
+  limits_.raise_limits(
+      {read_end + unanswered_count, read_end, index_.get_count(), requested_end_, mean_size_});
 }
 
 }  // namespace talvik

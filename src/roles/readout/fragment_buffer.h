@@ -67,7 +67,10 @@ class FragmentBuffer {
   const SourcePosition& get_position() const { return position_; }
   /// It sees each fragment that is read. The caller gives it the triggers.
   FragmentSampler& get_sampler() { return sampler_; }
-  bool is_full() const { return is_full_; }
+  /// True if it has no room for a fragment, or for a raw copy of one. It then does not read.
+  bool is_full() const { return is_full_ || (raw_.is_full() && is_saving_raw()); }
+  /// The time for which an event has been pending, unless the source has delivered any fragment.
+  Duration get_initial_silence() const;
   /// True if the source has delivered nothing, or only corrupt fragments, for `source_timeout`.
   bool is_source_silent() const { return is_source_silent_ || sampler_.is_source_corrupt(); }
   /// True if the sampler needs the stamps of all triggers, and not only of the latest.
@@ -119,15 +122,17 @@ class FragmentBuffer {
   void update_limits();
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
-  /// Frees `events`, which ReleasedEvents::add_state has returned.
-  void release_events(std::span<const EventInterval> events, Time now);
+  /// Frees `events`, which ReleasedEvents::add_state has returned, except for `missing_events`; see
+  /// ManagerStatus. The released ones of those move to the raw queue. Returns the first that stays
+  /// until a later call, because that queue is too long, or UINT64_MAX.
+  EventNumber release_events(std::span<const EventInterval> events, Time now,
+                             std::span<const EventInterval> missing_events = {});
   /// Frees the fragments beyond the end of a stopped run, and discards all further ones.
   void close();
-  /// Copies the held fragments of `events` to the raw queue.
-  void save_raw_fragments(EventInterval events);
-  /// Moves the next batch of the fragments from `end_event` on, the run's final count, to the raw
-  /// queue. That stays empty only if none is left.
-  void move_raw_tail(EventNumber end_event);
+  /// Moves the next fragments from `end_event` on, the run's final count, to the raw queue. That
+  /// stays empty only if none is left. Returns false while the source may yet deliver fragments
+  /// below `missing_end`; see ManagerStatus.
+  bool move_raw_tail(EventNumber end_event, EventNumber missing_end);
   /// Moves the fragments from `event` on to the raw queue, and returns their number.
   size_t discard_from(EventNumber event);
   /// Leaves the buffer empty.
@@ -140,7 +145,12 @@ class FragmentBuffer {
                      Time now);
   MutableByteView receive_fragment(FragmentHeader* header);
   bool store_fragment(MutableByteView fragment, bool is_in_pool);
+  size_t store_withheld_fragments(EventNumber next_event);
+  bool is_saving_raw() const { return !is_masked_ && !is_closed_ && !has_source_finished_; }
   bool discard_fragment(ByteView fragment);
+  void discard_withheld_fragments();
+  EventNumber move_to_raw_queue(EventInterval events, bool may_wait);
+  bool is_backlog_awaited(EventNumber missing_end) const;
   bool verify_fragment(ByteView fragment);
   bool store_conflicting_fragment(ByteView fragment);
   void record_newest_fragment(EventNumber event);
@@ -178,6 +188,9 @@ class FragmentBuffer {
 
   EventNumber resolved_below_;
   EventNumber delivered_end_ = resolved_below_;  // Follows the highest plausible fragment.
+  EventNumber received_end_ = 0;                 // Likewise, but 0 until this buffer has read one.
+  Duration received_clock_{};                    // Of `timeouts_`, when `received_end_` last rose.
+  std::optional<Duration> first_pending_clock_;  // Of `timeouts_`, when an event first was pending.
   size_t early_count_ = 0;                       // Of the held fragments from `resolved_below_` on.
   EventNumber requested_end_ = 0;
   EventNumber stamp_requested_end_ = 0;
@@ -186,6 +199,7 @@ class FragmentBuffer {
   bool is_excluded_ = false;
   bool is_masked_ = false;
   std::optional<EventInterval> tail_;  // The events that move_raw_tail has yet to pass.
+  bool has_source_finished_ = false;   // The count is final, and no further fragment is awaited.
   bool is_awaited_ = true;
   bool is_closed_ = run_ == 0;
   bool is_full_ = false;

@@ -17,6 +17,8 @@ class FragmentTimeouts {
       : triggered_{source_timeout, first_event, first_event},
         overtaken_{gap_timeout, first_event, first_event} {}
 
+  /// The time for which the readout has been reading.
+  Duration get_clock() const { return clock_; }
   /// The lower events are known to have been triggered.
   EventNumber get_triggered_end() const { return triggered_.started_end; }
   /// The source has delivered this event, and so should have delivered the lower ones.

@@ -1,5 +1,7 @@
 #include "roles/readout/raw_fragment_sender.h"
 
+#include "format/raw_fragments.h"
+
 namespace talvik {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Duration kWriteInterval = 1s;
 }  // namespace
 
 void RawFragmentSender::discard_batches() {
-  queue_ = {};
+  queue_.discard_batches();
   sent_contents_.reset();
 }
 
@@ -24,12 +26,12 @@ Time RawFragmentSender::send_due_batch(const ManagerStatus& status, bool is_fina
   const bool is_urgent = !sent_contents_ && (is_final || queue_.has_closed_batch());
   if (!is_urgent && send_time_ && now < *send_time_ + kWriteInterval)
     return *send_time_ + kWriteInterval;
-  const RawFragmentQueue::Batch& batch = queue_.close_oldest_batch();
-  const ByteView payload = batch.fragments;
+  const Bytes fragments = queue_.close_oldest_batch();
+  const ByteView payload = fragments;
   // Each further filter writes a further copy, so a slow storage must not get one each second.
   retry_count_ = sent_contents_ ? retry_count_ + 1 : 0;
   if (std::has_single_bit(retry_count_)) ++next_filter_;
-  sent_contents_ = {status.run, source_, batch.fragment_count,
+  sent_contents_ = {status.run, source_, static_cast<uint32_t>(split_raw_fragments(payload).size()),
                     static_cast<uint32_t>(payload.size()), compute_crc64(payload)};
   const uint16_t filter = *std::next(filters_.begin(), next_filter_ % std::ssize(filters_));
   transport_.send({Role::kFilter, filter}, RawWrite{*sent_contents_}, {&payload, 1});

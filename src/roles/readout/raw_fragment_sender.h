@@ -11,9 +11,9 @@ namespace talvik {
 /// Sends the oldest batch of its queue to one filter after another, until a manager commits it.
 class RawFragmentSender {
  public:
-  /// `transport` must outlive it.
-  RawFragmentSender(SourceId source, Transport& transport)
-      : source_(source), transport_(transport), next_filter_(source) {}
+  /// The references must outlive it.
+  RawFragmentSender(SourceId source, Transport& transport, SpillArea& area)
+      : source_(source), transport_(transport), queue_(area), next_filter_(source) {}
 
   RawFragmentQueue& get_queue() { return queue_; }
   const RawFragmentQueue& get_queue() const { return queue_; }

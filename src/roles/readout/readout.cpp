@@ -25,6 +25,8 @@ constexpr Duration kTimeoutCheckInterval = 10ms;
 constexpr Duration kMaxHeartbeatInterval = 250ms;
 // A trigger that reaches the source later than this has waited for a commit or for credit.
 constexpr Duration kMaxTriggerDelay = 200ms;
+// The rest of `source_timeout` remains for the JOIN, and for the fragments that have waited.
+constexpr int kReconnectTimeoutDivisor = 4;
 // Below the time after which a launcher sends SIGKILL.
 constexpr Duration kExitTimeout = 1s;
 
@@ -52,6 +54,7 @@ Readout::Readout(const ReadoutSettings& settings, Transport& transport,
   if (previous != nullptr) previous->next_ = this;
   source_.register_memory(memory.first(settings.layout.get_base_size()));
   std::optional<FragmentBuffer::Contents> contents = recovery_.recover_fragments(pool_);
+  raw_.get_queue().recover_batches();
   const EventNumber end_event = contents ? contents->index.get_end_event() : 0;
   create_buffer(0, end_event, std::move(contents));
 }
@@ -109,6 +112,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 Time Readout::advance(Time now) {
   if (deferred_query_ && !has_unresolved_triggers())
     apply_query(*std::exchange(deferred_query_, {}), now);
+  if (controller_.is_started()) reconnect_silent_source();
   const Time transition_time = controller_.advance(now);
   firing_limit_ = triggers_.get_first_event() + kMaxTriggersPerCall;
   fire_triggers(now);
@@ -214,9 +218,8 @@ bool Readout::enter_run(RunNumber run) {
     start_time_.reset();
     released_ = {};
     evidence_.start_run(run);
-    raw_.discard_batches();
-    fired_end_ = gap_end_ = 0;
-    has_query_ = false;
+    fired_end_ = gap_end_ = freed_below_ = 0;
+    has_query_ = has_reconnected_ = false;
     final_count_.reset();
     source_state_ = SourceState::kUnverified;
     deferred_query_.reset();
@@ -255,7 +258,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   evidence_.release_events(status);
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
   if (!has_position()) {
-    if (is_buffer_current()) buffer_->release_events(new_events, now);
+    if (is_buffer_current()) release_events(new_events, now);
     if (status.state == RunState::kStopped && run_ == recovery_.get_header().run) buffer_->close();
     return;
   }
@@ -276,7 +279,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
     }
   }
   if (status.state == RunState::kStopped) buffer_->close();
-  buffer_->release_events(new_events, now);
+  release_events(new_events, now);
   if (!new_events.empty() && !is_outage(manager_, now) && !is_catching_up_)
     extension_.handle_release(*buffer_);
   if (buffer_->needs_announcements()) triggers_.skip_to(released_.find_unreleased(0));
@@ -284,6 +287,25 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
       status.state == RunState::kPaused ||
       (status.state == RunState::kDraining && controller_.get_target().is_paused);
   controller_.request_state(is_paused, status.state == RunState::kStopped, fired_end_);
+}
+
+void Readout::release_events(std::span<const EventInterval> new_events, Time now) {
+  const ManagerStatus& status = manager_.get_status();
+  const ReleaseState& released = status.released;
+  freed_below_ =
+      std::min(buffer_->release_events(new_events, now, status.missing_events),
+               released.undecided.empty() ? released.below : released.undecided.front().first);
+}
+
+// The front end may have lost its power, and its link, between the source's START and the
+// trigger's.
+void Readout::reconnect_silent_source() {
+  if (has_reconnected_ || properties_.needs_triggers || controller_.get_target().resync_count > 0 ||
+      buffer_->get_initial_silence() < settings_.source_timeout / kReconnectTimeoutDivisor) {
+    return;
+  }
+  has_reconnected_ = true;
+  controller_.request_join();
 }
 
 bool Readout::has_unresolved_triggers() const {
@@ -347,7 +369,10 @@ void Readout::apply_query(const TriggerBatch& query, Time now) {
   bool may_be_late =
       !is_new && (buffer_->expects_gaps(now) || buffer_->get_resolved_below() > first_event);
   const uint64_t discarded_count = counters_.discarded_fragments;
-  if (is_new && !recovery_.has_run(query)) buffer_->close();
+  if (is_new && !recovery_.has_run(query)) {
+    buffer_->close();
+    raw_.discard_batches();
+  }
   // The fragments before a resync stay until their events are decided. Later ones are stale.
   const bool is_resync = !is_new || query.resync_count != recovery_.get_header().resync_count;
   if (is_resync) buffer_->discard_from(query.counter_origin);
@@ -440,13 +465,10 @@ void Readout::read_source(Time now) {
 }
 
 bool Readout::handle_raw_message(const Frame& frame) {
-  const auto save_fragments = [&](const RawRequest& request) {
-    if (request.run == buffer_->get_run())
-      buffer_->save_raw_fragments({request.events.first, request.events.get_end()});
-  };
-  return dispatch_message<RawRequest>(frame, save_fragments) ||
-         dispatch_message<RawCommit>(frame,
-                                     [&](const auto& commit) { raw_.handle_commit(commit); });
+  return dispatch_message<RawCommit>(frame, [&](const auto& commit) {
+    if (buffer_->is_full()) read_time_ = Time{};
+    raw_.handle_commit(commit);
+  });
 }
 
 Time Readout::save_raw_fragments(Time now) {
@@ -454,14 +476,19 @@ Time Readout::save_raw_fragments(Time now) {
   if (status.run != run_ || status.state == RunState::kStopped) return kNever;
   if (status.is_count_final && status_.saved_run != run_) {
     read_source(now);
-    if (is_buffer_current()) buffer_->move_raw_tail(status.decided_below);
-    if (raw_.get_queue().is_empty()) {
+    // A resync has ended the source's earlier input.
+    const EventNumber missing_end =
+        status.missing_end > controller_.get_target().counter_origin ? status.missing_end : 0;
+    if (!is_buffer_current() ||
+        (buffer_->move_raw_tail(status.decided_below, missing_end) &&
+         freed_below_ >= status.decided_below && raw_.get_queue().is_empty())) {
       status_.saved_run = run_;
       is_status_due_ = true;
     }
   }
   const bool is_final = status.is_count_final || exit_deadline_ != kNever;
-  return manager_.is_connected() ? raw_.send_due_batch(status, is_final, now) : kNever;
+  const bool may_send = manager_.is_connected() && is_buffer_current();
+  return may_send ? raw_.send_due_batch(status, is_final, now) : kNever;
 }
 
 ReportPacer Readout::create_pacer() const {
@@ -531,7 +558,9 @@ Time Readout::send_status_if_due(Time now) {
   has_reported_lag_ =
       status_.resolved_below < std::exchange(status_fired_end_, manager_.get_status().fired_end);
   status_.capacity_end = capacity_end;
-  status_.has_raw_tail = manager_.get_status().is_count_final && !raw_.get_queue().is_empty();
+  status_.has_raw_tail = manager_.get_status().is_count_final && status_.saved_run != run_;
+  status_.has_raw_fragments = has_unsaved_raw_fragments();
+  status_.freed_below = freed_below_;
   status_.gap_end = gap_end_;
   status_.run_time = run_clock_.get_run_time(now);
   status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();

@@ -46,7 +46,9 @@ class Readout final : public Node, private FragmentStore {
   bool can_exit(Time now) const;
   /// False if no run is open, or it has all fragments up to a hold of the trigger.
   bool awaits_fragments() const;
-  bool has_unsaved_raw_fragments() const { return !raw_.get_queue().is_empty(); }
+  bool has_unsaved_raw_fragments() const {
+    return is_buffer_current() && !raw_.get_queue().is_empty();
+  }
 
  private:
   /// Only a valid fragment ends kSilent.
@@ -81,6 +83,8 @@ class Readout final : public Node, private FragmentStore {
                        std::span<const TriggerType> types, Time now);
   void fire_triggers(Time now);
   void read_source(Time now);
+  void release_events(std::span<const EventInterval> new_events, Time now);
+  void reconnect_silent_source();
   bool handle_raw_message(const Frame& frame);
   Time save_raw_fragments(Time now);
   ReportPacer create_pacer() const;
@@ -98,8 +102,8 @@ class Readout final : public Node, private FragmentStore {
   ManagerFollower manager_;
   RequestServer server_;
   EvidenceServer evidence_{transport_};
-  RawFragmentSender raw_{settings_.source, filter_transport_};
   ChunkPool pool_;
+  RawFragmentSender raw_{settings_.source, filter_transport_, pool_.get_raw_area()};
   BufferRecovery recovery_;
   BufferExtension extension_;
   NodeCounters counters_;
@@ -118,7 +122,9 @@ class Readout final : public Node, private FragmentStore {
   EventNumber firing_limit_ = 0;  // Later triggers wait for a request or the next `advance`.
   EventNumber fired_end_ = 0;     // A request or a release has shown that the lower events fired.
   EventNumber gap_end_ = 0;
-  Time read_time_ = kNever;  // Of the next read that no other work prompts.
+  EventNumber freed_below_ = 0;   // See ReadoutStatus.
+  bool has_reconnected_ = false;  // See reconnect_silent_source.
+  Time read_time_ = kNever;       // Of the next read that no other work prompts.
   Time last_read_time_;
   bool is_polling_ = false;  // The source's descriptor does not wake this node.
   Duration poll_interval_{};

@@ -28,6 +28,12 @@ std::span<const EventInterval> ReleasedEvents::add_state(const ReleaseState& sta
   return new_events_;
 }
 
+EventNumber ReleasedEvents::find_released(EventNumber event) const {
+  const auto exception = std::ranges::upper_bound(exceptions_, event, {}, &EventInterval::end);
+  if (exception != exceptions_.end() && exception->first <= event) event = exception->end;
+  return event < end_event_ ? event : UINT64_MAX;
+}
+
 EventNumber ReleasedEvents::find_exception(EventNumber event) const {
   const auto exception = std::ranges::upper_bound(exceptions_, event, {}, &EventInterval::end);
   return exception == exceptions_.end() ? end_event_ : std::max(event, exception->first);

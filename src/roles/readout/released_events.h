@@ -17,6 +17,8 @@ class ReleasedEvents {
   EventNumber find_unreleased(EventNumber event) const {
     return event >= end_event_ ? event : find_exception(event);
   }
+  /// Returns the first event from `event` on that is released, or UINT64_MAX.
+  EventNumber find_released(EventNumber event) const;
   bool contains(EventNumber event) const { return find_unreleased(event) != event; }
 
  private:

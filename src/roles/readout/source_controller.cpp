@@ -28,6 +28,7 @@ void SourceController::request_start(RunNumber run, uint32_t resync_count,
   const bool is_paused = run == target_.run && target_.is_paused;
   target_ = {run, resync_count, counter_origin, first_event, is_paused, false};
   is_joining_ = first_event > counter_origin;
+  is_join_due_ = false;
   retry_time_ = {};
 }
 
@@ -103,6 +104,7 @@ std::optional<talvik_transition> SourceController::find_next_transition() const 
     return create(target_.resync_count > 0 ? TALVIK_TRANSITION_RESYNC : TALVIK_TRANSITION_START,
                   target_);
   }
+  if (is_join_due_) return create(TALVIK_TRANSITION_JOIN, target_);
   if (state_.is_paused == target_.is_paused) return std::nullopt;
   return create(target_.is_paused ? TALVIK_TRANSITION_PAUSE : TALVIK_TRANSITION_RESUME, target_);
 }
@@ -117,7 +119,7 @@ void SourceController::complete_transition() {
             done.next_event,
             stays_paused || done.kind == TALVIK_TRANSITION_PAUSE,
             done.kind == TALVIK_TRANSITION_STOP};
-  if (done.kind == TALVIK_TRANSITION_JOIN) has_reset_ = false;
+  if (done.kind == TALVIK_TRANSITION_JOIN) has_reset_ = is_join_due_ = false;
   has_reset_ |= done.kind == TALVIK_TRANSITION_START || done.kind == TALVIK_TRANSITION_RESYNC;
   transition_.reset();
   failure_.reset();

@@ -25,6 +25,8 @@ class SourceController {
   /// Sets the target to a new run or resync, in which this readout begins at `first_event`.
   void request_start(RunNumber run, uint32_t resync_count, EventNumber counter_origin,
                      EventNumber first_event);
+  /// Adds a JOIN to the transitions of the latest request_start, which are complete.
+  void request_join() { is_joining_ = is_join_due_ = true; }
   /// Sets the target to a new state of that run.
   void request_state(bool is_paused, bool is_stopped, EventNumber next_event);
   const State& get_target() const { return target_; }
@@ -50,6 +52,7 @@ class SourceController {
   State state_;
   State target_;
   bool is_joining_ = false;                      // Triggers fired before the latest request_start.
+  bool is_join_due_ = false;                     // See request_join.
   bool has_reset_ = false;                       // The last START or RESYNC follows the last JOIN.
   std::optional<talvik_transition> transition_;  // It has returned TALVIK_PENDING.
   Time transition_start_time_;

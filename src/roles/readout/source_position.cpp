@@ -30,6 +30,15 @@ EventNumber SourcePosition::begin_read(EventNumber resolved_below) {
   return reference;
 }
 
+std::optional<EventNumber> SourcePosition::find_withheld_end() const {
+  if (withheld_.empty()) return std::nullopt;
+  const int64_t stamp_ns =
+      reinterpret_cast<const FragmentHeader*>(withheld_.back().data())->trigger_time_ns;
+  const auto match = std::ranges::lower_bound(triggers_, stamp_ns, {}, &StampedEvent::stamp_ns);
+  if (match == triggers_.end() || match->stamp_ns != stamp_ns) return std::nullopt;
+  return match->event + 1;
+}
+
 // The filter compares each stamp with the trigger's, so a wrong result enters no event.
 std::vector<Bytes> SourcePosition::take_withheld_fragments(EventNumber next_event) {
   EventNumber expected_event = next_event - withheld_.size();
@@ -40,7 +49,7 @@ std::vector<Bytes> SourcePosition::take_withheld_fragments(EventNumber next_even
     header.event += (expected_event++ - header.event + kMinPeriod / 2) / kMinPeriod * kMinPeriod;
     header.checksum = compute_fragment_checksum(header) ^ checksum_error;
   }
-  return std::exchange(withheld_, {});
+  return take_withheld_fragments();
 }
 
 std::optional<EventNumber> SourcePosition::find_delivered_number(EventNumber event) const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "format/fragment.h"
@@ -28,8 +29,12 @@ class SourcePosition {
   }
 
   bool has_withheld_fragments() const { return !withheld_.empty(); }
+  /// Returns the event after the last kept copy, if that has the stamp of a known trigger.
+  std::optional<EventNumber> find_withheld_end() const;
   /// Returns the kept copies, with the periods added that make them precede `next_event`.
   std::vector<Bytes> take_withheld_fragments(EventNumber next_event);
+  /// Returns the kept copies as the source has numbered them.
+  std::vector<Bytes> take_withheld_fragments() { return std::exchange(withheld_, {}); }
 
   /// Returns the number that the source gave to the fragment of `event`, if that is the latest
   /// trigger and its fragment is among the latest.

@@ -3,8 +3,6 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kMaxHeldSize = 64 << 20;
-
 auto find_chunk_with_room(auto& chunks, size_t size) {
   return std::ranges::find_if(
       chunks, [size](const Chunk& chunk) { return chunk.get_free_bytes().size() >= size; });

@@ -12,11 +12,13 @@ using RecoveryFilter = std::function<bool(EventNumber event, MutableByteView fra
 /// Copies of fragments, in chunks that are never lent to the source or compacted.
 class SpillArea {
  public:
+  static constexpr size_t kMaxHeldSize = 64 << 20;
+
   /// `area_index` is below BufferLayout::kSpillAreaCount.
   SpillArea(MutableByteView memory, const BufferLayout& layout, size_t area_index);
 
   size_t get_held_size() const { return held_size_; }
-  /// False if it holds 64 MiB already, or has no room for `size` bytes.
+  /// False if it holds kMaxHeldSize already, or has no room for `size` bytes.
   bool can_add(size_t size) const;
   /// `fragment` is in this area or before it.
   bool contains(ByteView fragment) const {

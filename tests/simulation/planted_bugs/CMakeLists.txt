@@ -253,7 +253,7 @@ talvik_plant_race_bug(early_unmask roles/manager/sources/unmask_handshake.cpp
   UnmaskWithinCreditOfSuspendedReadout "early unmask")
 # A resync frees the fragments of the undecided events.
 talvik_plant_race_bug(resync_frees_fragments roles/readout/fragment_buffer.cpp
-  "remove_fragments({event, UINT64_MAX})" "remove_fragments({0 * event, UINT64_MAX})"
+  "move_to_raw_queue({event, UINT64_MAX}" "move_to_raw_queue({0 * event, UINT64_MAX}"
   KeepFragmentsOfUndecidedEventsThroughResync "release before commit|unjustified loss")
 # A resync resets a front end that still has fragments to send.
 talvik_plant_race_bug(early_reset roles/manager/sources/resync.cpp

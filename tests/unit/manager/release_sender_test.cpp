@@ -17,11 +17,13 @@ class ReleaseSenderTest : public testing::Test {
 
   std::vector<std::pair<uint16_t, ManagerStatus>> send_statuses(uint64_t decided_count,
                                                                 bool has_changed = false) {
-    sender.send_due_statuses(transport, status, decided_count, has_changed, now);
+    sender.send_due_statuses(transport, status, missing_events, decided_count, has_changed, now);
     return transport.take_addressed_messages<ManagerStatus>();
   }
 
   RecordingTransport transport;
+  LedgerState ledger;
+  MissingEventTracker missing_events{ledger};
   ReleaseSender sender{400};
   ManagerStatus status{.run = 1, .state = RunState::kRunning, .released = {200}};
   Time now = Time{} + 1h;

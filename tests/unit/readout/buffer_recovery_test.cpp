@@ -55,7 +55,7 @@ struct BufferProcess {
   ChunkPool pool;
   BufferRecovery recovery;
   ReleasedEvents released;
-  RawFragmentQueue raw;
+  RawFragmentQueue raw{pool.get_raw_area()};
   FragmentBuffer buffer;
 };
 

@@ -57,7 +57,7 @@ struct BufferFixture {
   QueueSource source;
   ChunkPool pool{memory.bytes, memory.layout};
   ReleasedEvents released;
-  RawFragmentQueue raw;
+  RawFragmentQueue raw{pool.get_raw_area()};
   FragmentBuffer buffer;
 };
 
@@ -147,7 +147,7 @@ TEST(FragmentBufferTest, find_every_fragment_in_more_than_32_gibibytes) {
   QueueSource source(kHardwareFed);
   ChunkPool pool(memory.bytes, memory.layout);
   const ReleasedEvents released;
-  RawFragmentQueue raw;
+  RawFragmentQueue raw{pool.get_raw_area()};
   FragmentBuffer buffer({.max_payload_size = kPayloadSize}, source, pool, released, raw, kRun, 0);
   const EventNumber end_event = buffer.get_credit_limit();
   source.add_fragments(0, end_event, kPayloadSize);
@@ -267,7 +267,7 @@ TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_memory_can_be_
   QueueSource source(kHardwareFed);
   ChunkPool pool(memory.bytes, memory.layout);
   const ReleasedEvents released;
-  RawFragmentQueue raw;
+  RawFragmentQueue raw{pool.get_raw_area()};
   FragmentBuffer buffer({.max_payload_size = kPayloadSize, .source_timeout = kSourceTimeout},
                         source, pool, released, raw, kRun, 0);
   buffer.expect_gaps(Time());

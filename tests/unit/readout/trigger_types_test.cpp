@@ -15,11 +15,12 @@ constexpr uint32_t kSmallPayload = 8;
 
 struct TypedBuffer {
   TypedBuffer(AnsweredTypes answered, LargeFragments large = {},
-              size_t memory_size = 16 * kMaxFragment, bool needs_triggers = false)
+              size_t memory_size = 16 * kMaxFragment, bool needs_triggers = false,
+              uint64_t max_unread_fragments = UINT64_MAX)
       : settings{0,           kMaxPayload,         UINT32_MAX, kSourceTimeout,
                  kGapTimeout, std::move(answered), large},
         memory(memory_size, kMaxFragment),
-        source({.needs_triggers = needs_triggers}) {}
+        source({.needs_triggers = needs_triggers, .max_unread_fragments = max_unread_fragments}) {}
 
   /// Returns the number of discarded fragments.
   size_t announce_triggers(EventNumber first, EventNumber end) {
@@ -44,7 +45,7 @@ struct TypedBuffer {
   QueueSource source;
   ChunkPool pool{memory.bytes, memory.layout, settings.get_slot_size()};
   ReleasedEvents released;
-  RawFragmentQueue raw;
+  RawFragmentQueue raw{pool.get_raw_area()};
   FragmentBuffer buffer{settings, source, pool, released, raw, kRun, 0};
 };
 
@@ -56,6 +57,15 @@ TEST(PartialSource, is_not_silent_without_a_trigger_of_its_type) {
   fixture.run_for(2 * kSourceTimeout);
   EXPECT_FALSE(fixture.buffer.is_source_silent());
   EXPECT_EQ(fixture.buffer.get_gap_end(), 0);
+}
+
+TEST(PartialSource, counts_unanswered_triggers_against_max_unread_fragments) {
+  TypedBuffer fixture({{kRareType}}, {}, 1024 * kMaxFragment, false, 200);
+  fixture.announce_triggers(0, 200);
+  EXPECT_EQ(fixture.buffer.get_credit_limit(), 1 + 200);
+  fixture.source.add_fragment(1);
+  fixture.read_fragments();
+  EXPECT_EQ(fixture.buffer.get_credit_limit(), 1 + kRareInterval + 200);
 }
 
 TEST(PartialSource, is_not_silent_after_missed_triggers) {

@@ -16,16 +16,6 @@ bool RawBatchRecorder::handle_report(const RawReport& report) {
 }
 
 void RawBatchRecorder::collect_records(std::vector<LedgerRecord>& records) {
-  for (const LedgerRecord& record : records) {
-    const auto* outcome = std::get_if<BlockOutcome>(&record);
-    if (outcome == nullptr) continue;
-    for (const MissingRange& range : outcome->missing) {
-      if (range.reason != MissingReason::kDesynchronized) continue;
-      transport_.send(
-          {Role::kReadout, range.source},
-          RawRequest{ledger_.run, {outcome->first_event + range.first_index, range.count}});
-    }
-  }
   for (const RawReport& report : std::exchange(reports_, {})) {
     const auto has_copy = [&](size_t index) {
       const StorageState node = ledger_.get_storage(report.batch.storage_nodes.at(index));
@@ -47,17 +37,21 @@ void RawBatchRecorder::handle_commit(const LedgerEntry& entry, Time now) {
   }
 }
 
-// If the count is a lower bound, a readout may hold fragments of fired triggers, and is awaited as
-// it is for an undecided event. Otherwise it has only faulty fragments, which get a timeout.
+// A readout that has raw fragments, or may have some because an outcome lacks its source or the
+// count is a lower bound, is awaited as it is for an undecided event. Any other one gets a timeout.
 bool RawBatchRecorder::may_stop_run(Time now) const {
   if (!is_count_final(ledger_)) return false;
   const bool is_lower_bound = ledger_.pending_blocks.open.corrections.dispute.has_value();
   for (SourceId source = 0; source < ledger_.source_count && source < settings_.source_count;
        ++source) {
-    if (sources_.get_peer(source).status.saved_run == ledger_.run) continue;
-    if (is_lower_bound && !ledger_.is_down(source) &&
-        !ledger_.is_masked(source, ledger_.decided_below))
-      return false;
+    const PeerState<ReadoutStatus>& readout = sources_.get_peer(source);
+    if (readout.status.saved_run == ledger_.run) continue;
+    const bool has_fragments = readout.status.has_raw_fragments || readout.status.has_raw_tail;
+    const bool is_awaited =
+        ledger_.is_down(source)
+            ? has_fragments && readout.has_reported_within(settings_.source_timeout, now)
+            : has_fragments || is_lower_bound || missing_events_.has_unacknowledged_events(source);
+    if (is_awaited && !ledger_.is_masked(source, ledger_.decided_below)) return false;
     if (now < progress_time_ + settings_.source_timeout &&
         (sources_.is_responsive(source, now) || sources_.is_awaiting_first_status(source, now)))
       return false;

@@ -16,17 +16,18 @@ class RawBatchRecorder {
  public:
   /// The references must outlive it.
   RawBatchRecorder(const ManagerSettings& settings, const LedgerState& ledger,
-                   const SourceMonitor& sources, Transport& transport, Time now)
+                   const SourceMonitor& sources, const MissingEventTracker& missing_events,
+                   Transport& transport, Time now)
       : settings_(settings),
         ledger_(ledger),
         sources_(sources),
+        missing_events_(missing_events),
         transport_(transport),
         progress_time_(now) {}
 
   /// Returns false if `report` is malformed.
   [[nodiscard]] bool handle_report(const RawReport& report);
-  /// Adds the reported batches, and requests the desynchronized fragments of the outcomes in
-  /// `records`, which their commit will release.
+  /// Adds the reported batches.
   void collect_records(std::vector<LedgerRecord>& records);
   void handle_commit(const LedgerEntry& entry, Time now);
   /// True once no readout is awaited.
@@ -36,6 +37,7 @@ class RawBatchRecorder {
   const ManagerSettings& settings_;
   const LedgerState& ledger_;
   const SourceMonitor& sources_;
+  const MissingEventTracker& missing_events_;
   Transport& transport_;
   std::vector<RawReport> reports_;
   bool was_count_final_ = false;

@@ -39,15 +39,19 @@ void ReleaseSender::discard_status(SourceId source) {
 }
 
 void ReleaseSender::send_due_statuses(Transport& transport, const ManagerStatus& status,
+                                      const MissingEventTracker& missing_events,
                                       uint64_t decided_count, bool has_changed, Time now) {
   std::array<Bytes, 2> bodies;
   const auto send_status = [&](SourceId source) {
     Readout& readout = readouts_[source];
     const bool needs_all_gaps = readout.needs_all_gaps || status.is_storage_absent;
-    Bytes& body = bodies[needs_all_gaps ? 1 : 0];
+    Bytes own_body;
+    Bytes& body =
+        missing_events.affects_status(source, status) ? own_body : bodies[needs_all_gaps ? 1 : 0];
     if (body.empty()) {
       ManagerStatus copy = status;
       if (!needs_all_gaps) copy.released.limit_gaps(kMaxRoutineGapCount);
+      missing_events.fill_status(source, copy);
       body = encode(copy);
     }
     transport.send_frame({Role::kReadout, source}, ManagerStatus::kType, body, {});

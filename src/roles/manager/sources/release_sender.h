@@ -1,8 +1,7 @@
 #pragma once
 
 #include "roles/manager/scheduling/indexed_set.h"
-#include "wire/manager_messages.h"
-#include "wire/readout_messages.h"
+#include "roles/manager/sources/missing_event_tracker.h"
 
 namespace talvik {
 
@@ -18,7 +17,8 @@ class ReleaseSender {
   bool is_any_buffer_nearly_full() const { return !nearly_full_sources_.empty(); }
   /// Sends `status` to all readouts if `has_changed`, and otherwise to those that are due.
   /// `decided_count` events of its run have an outcome.
-  void send_due_statuses(Transport& transport, const ManagerStatus& status, uint64_t decided_count,
+  void send_due_statuses(Transport& transport, const ManagerStatus& status,
+                         const MissingEventTracker& missing_events, uint64_t decided_count,
                          bool has_changed, Time now);
 
  private:

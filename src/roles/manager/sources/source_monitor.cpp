@@ -104,11 +104,13 @@ void SourceMonitor::handle_contacts(const ReadoutContacts& contacts, size_t resp
 }
 
 void SourceMonitor::send_due_statuses(Transport& transport, const ManagerStatus& status,
-                                      bool has_changed, Time now) {
+                                      const MissingEventTracker& missing_events, bool has_changed,
+                                      Time now) {
   // Only readouts need this change. Sending it to a whole farm would delay their answers.
   has_changed |=
       std::exchange(is_held_for_resync_, status.is_held_for_resync) != status.is_held_for_resync;
-  releases_.send_due_statuses(transport, status, count_decided_events(ledger_), has_changed, now);
+  releases_.send_due_statuses(transport, status, missing_events, count_decided_events(ledger_),
+                              has_changed, now);
 }
 
 void SourceMonitor::restart_timeouts(Time now) {

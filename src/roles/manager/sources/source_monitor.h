@@ -43,8 +43,8 @@ class SourceMonitor {
 
   void handle_status(SourceId source, const ReadoutStatus& status, Time now);
   /// See ReleaseSender. Call it after each commit, and periodically.
-  void send_due_statuses(Transport& transport, const ManagerStatus& status, bool has_changed,
-                         Time now);
+  void send_due_statuses(Transport& transport, const ManagerStatus& status,
+                         const MissingEventTracker& missing_events, bool has_changed, Time now);
   bool is_any_buffer_nearly_full() const { return releases_.is_any_buffer_nearly_full(); }
   void handle_disconnect(SourceId source);
   /// `contacts` is from one of the `responsive_filter_count` filters that the manager hears.
