@@ -7,7 +7,7 @@ A tester (model) that wrote none of [mask-rule](../mask-rule.md) read its change
 | Class | What happened | State |
 |---|---|---|
 | L | The cap of the device's credit vetoed triggers in any stall of the trigger node over 0.6 s | Removed. [Both designs](../mask-rule.md#the-trigger-node-is-out) |
-| A | Only one filter reaches a masked readout, and that filter cannot reach storage. No filter takes events until a path returns | Open: `DecideBacklogBeforeMaskIfOnlyFilterWithoutStorageReachesTheReadout`. Draining that filter ends it |
+| A | Only one filter reaches a masked readout, and that filter cannot reach storage. No filter takes events until a path returns | [Fixed later](backlog-waits-for-filter-without-storage.md) |
 | Test | The planted bug `uncounted_mask` no longer had an effect, because a mask with a scheduled end is now open | Replaced |
 
 **The open one needs three faults.** The filter's contact keeps the backlog's deadline from starting, and the other filters get no events while the backlog needs the readout.

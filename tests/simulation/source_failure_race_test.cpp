@@ -252,6 +252,19 @@ TEST_P(SourceFailureRace, LoseNothingToBriefStall) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
+// The readout runs for 1 ms in each 300 ms, for several times `source_timeout`.
+TEST_P(SourceFailureRace, LoseNothingToStarvedReadout) {
+  const std::vector<std::string> settings{kLargeBuffers, "manager.source_timeout=1s"};
+  GetParam() % 2 == 0 ? start_hardware(settings) : start_cluster(settings);
+  for (int cycle = 0; cycle < 15; ++cycle) {
+    cluster->get_process(kReadout1).pause();
+    simulator.run_for(299ms);
+    cluster->get_process(kReadout1).resume();
+    simulator.run_for(1ms);
+  }
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
 TEST_P(SourceFailureRace, FireOnlyGrantedCreditForFailedReadoutWhileTriggerNodeIsOut) {
   start_hardware();
   const bool is_killed = GetParam() % 2 == 0;
@@ -915,6 +928,25 @@ TEST_P(SourceFailureRace, KeepHeldFragmentsOutOfAutomaticMaskWhileTriggerNodeHan
   finish_test();
 }
 
+TEST_P(SourceFailureRace, MaskReadoutThatManagersMissPromptlyWhileNoTriggerFires) {
+  const std::vector<std::string> settings{kLargeBuffers, "manager.source_timeout=5s"};
+  GetParam() % 2 == 0 ? start_hardware(settings) : start_cluster(settings);
+  command_filters(Command::kDrain);
+  simulator.run_for(300ms);
+  const EventNumber held_end = get_status().readouts[1].status.resolved_below;
+  set_blocked(Role::kManager, true);
+  execute_command(
+      *cluster, {std::array{Command::kPause, Command::kStop, Command::kResync}.at(GetParam() % 3)});
+  run_into_step(0ms, 150ms);
+  const Duration start_time = simulator.get_time();
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  EXPECT_LT(simulator.get_time() - start_time, 1500ms);
+  EXPECT_TRUE(is_masked(kReadout1));
+  EXPECT_FALSE(cluster->get_checker().get_events().is_masked(1, held_end - 1));
+  set_blocked(Role::kManager, false);
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MaskBacklogOfDeadReadoutWithinOneSecond) {
   start_hardware({kLargeBuffers, "manager.source_timeout=30s"});
   create_backlog();
@@ -1066,7 +1098,6 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheRe
   expect_end_of_stall(first_event);
 }
 
-// Expected failure: the backlog waits for any filter that reaches the readout.
 TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyFilterWithoutStorageReachesTheReadout) {
   stall_run_by_blocking_filters();
   set_blocked(Role::kStorage, true, kFilter0);
@@ -1074,18 +1105,34 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyFilterWithoutStorageReach
   cluster->get_network().unblock_link(kReadout1, kFilter0);
   const EventNumber first_event = get_status().readouts[1].status.resolved_below;
   schedule_change(Command::kMask, first_event);
-  simulator.run_for(12s);
-  const EventNumber decided_below = cluster->get_run().decided_below;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decided_below, first_event), "decided_below");
-  execute_command(*cluster, {Command::kDrain, kFilter0});
-  // The checker counts the path of a drained filter as working.
+  // The checker counts the path of that filter as working.
   cluster->get_checker().get_recovery().observe_source(1,
                                                        {.duration = 5s, .has_failed_path = true});
-  wait_for("the backlog is decided",
-           [&] { return cluster->get_run().decided_below > first_event; });
-  execute_command(*cluster, {Command::kUndrain, kFilter0});
+  simulator.run_for(12s);
+  EXPECT_GT(cluster->get_run().decided_below, first_event);
   set_blocked(Role::kStorage, false, kFilter0);
   set_blocked(Role::kFilter, false);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, KeepBacklogBeforeMaskWhileNoFilterReachesStorage) {
+  start_hardware({"manager.source_timeout=5s", kLargeBuffers});
+  const EventNumber held_end = create_backlog();
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const auto set_storage_blocked = [this](bool is_blocked) {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kFilter) set_blocked(Role::kStorage, is_blocked, node);
+    }
+  };
+  set_blocked(Role::kFilter, true);
+  cluster->get_network().unblock_link(kFilter0, kReadout1);
+  cluster->get_network().unblock_link(kReadout1, kFilter0);
+  set_storage_blocked(true);
+  simulator.run_for(8s);
+  EXPECT_FALSE(get_status().readouts[1].down);
+  set_storage_blocked(false);
+  set_blocked(Role::kFilter, false);
+  expect_mask_after_backlog(held_end);
   finish_test();
 }
 

@@ -238,6 +238,14 @@ void Filter::send_held_blocks() {
 Time Filter::report_contacts(Time now) {
   if (std::optional<ReadoutContacts> contacts = puller_.probe_sources(now)) {
     if (writer_.find_blocking_node()) contacts->missed_sources.clear();
+    // The backlog before a mask waits only for a filter that could store it. If none can, none
+    // reports a miss either, so the backlog outlasts an outage of storage.
+    const auto is_irrelevant = [&](SourceId source) {
+      return std::ranges::binary_search(manager_.get_status().masked_sources, source) &&
+             !writer_.probe_nodes(now);
+    };
+    std::erase_if(contacts->reached_sources, is_irrelevant);
+    std::erase_if(contacts->missed_sources, is_irrelevant);
     manager_.send(*contacts);
   }
   return puller_.get_probe_deadline();

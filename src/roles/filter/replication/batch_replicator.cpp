@@ -133,8 +133,7 @@ Time BatchReplicator::advance(std::vector<StoredBatch>& stored, Time now) {
   if (now < check_time_) return check_time_;
   for (auto& [batch_id, batch] : batches_) update_batch(batch, now);
   silent_nodes_ = list_silent_nodes(now);
-  has_unreachable_domains_ = false;
-  if (!silent_nodes_.empty()) probe_nodes(now);
+  has_unreachable_domains_ = !silent_nodes_.empty() && !probe_nodes(now);
   return check_time_ = now + kCheckInterval;
 }
 
@@ -206,13 +205,13 @@ bool BatchReplicator::spans_two_domains(const NodeList& nodes) const {
   return !nodes.empty() && count_in_domain(nodes[0], nodes) < nodes.size();
 }
 
-void BatchReplicator::probe_nodes(Time now) {
+bool BatchReplicator::probe_nodes(Time now) {
   NodeList reachable_nodes;
   for (const uint16_t node : usable_nodes_) {
     prober_.probe_node(node, now);
     if (!prober_.is_unreachable(node, now)) reachable_nodes.push_back(node);
   }
-  has_unreachable_domains_ = !spans_two_domains(reachable_nodes);
+  return spans_two_domains(reachable_nodes);
 }
 
 void BatchReplicator::update_batch(Batch& batch, Time now) {

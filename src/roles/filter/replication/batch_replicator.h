@@ -56,6 +56,9 @@ class BatchReplicator {
   uint16_t count_blocking_nodes() const;
   /// True if fewer than two domains are usable and reachable. A backlog does not make it true.
   bool is_storage_unreachable() const { return unusable_node_ || has_unreachable_domains_; }
+  /// Probes the usable nodes, which is otherwise done only for a batch. Returns false if fewer than
+  /// two domains are reachable.
+  bool probe_nodes(Time now);
 
  private:
   struct Write {
@@ -90,7 +93,6 @@ class BatchReplicator {
   void activate_batches(Time now);
   void update_usable_nodes();
   bool spans_two_domains(const NodeList& nodes) const;
-  void probe_nodes(Time now);
   void update_batch(Batch& batch, Time now);
   NodeList find_unexpired_copies(const Batch& batch, Time now) const;
   NodeList list_candidates(std::span<const Write> writes);

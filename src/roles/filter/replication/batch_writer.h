@@ -55,6 +55,7 @@ class BatchWriter {
   std::optional<uint16_t> find_blocking_node() const { return replicator_.find_blocking_node(); }
   uint16_t count_blocking_nodes() const { return replicator_.count_blocking_nodes(); }
   bool is_storage_unreachable() const { return replicator_.is_storage_unreachable(); }
+  bool probe_nodes(Time now) { return replicator_.probe_nodes(now); }
   size_t sum_retained_bytes() const { return replicator_.sum_retained_bytes(); }
 
  private:
