@@ -256,41 +256,28 @@ class ConditionsCache {
 
 namespace detail {
 
-template <class Selection, class = void>
-inline constexpr bool kLoadsConditions = false;
-template <class Selection>
-inline constexpr bool kLoadsConditions<
-    Selection,
-    std::void_t<decltype(std::declval<Selection&>().load_conditions(uint32_t{}, uint32_t{}))>> =
-    true;
+struct OptionalMemberNames {
+  int load_conditions, reinitialize_after_fork, end_block, end_run, submit_events, register_memory;
+};
 
-template <class Selection, class = void>
-inline constexpr bool kIsForkSafe = false;
+// A name is ambiguous in this class if `Selection` has it, whatever its access and type. So a member
+// that cannot be called is a compiler error, and is not left out of the table.
 template <class Selection>
-inline constexpr bool
-    kIsForkSafe<Selection, std::void_t<decltype(&Selection::reinitialize_after_fork)>> = true;
+struct MemberProbe : Selection, OptionalMemberNames {};
 
-template <class Selection, class = void>
-inline constexpr bool kEndsBlocks = false;
-template <class Selection>
-inline constexpr bool kEndsBlocks<Selection, std::void_t<decltype(&Selection::end_block)>> = true;
+#define TALVIK_DETECT_MEMBER(trait, name)                                                   \
+  template <class Selection, class = void>                                                  \
+  inline constexpr bool trait = true;                                                       \
+  template <class Selection>                                                                \
+  inline constexpr bool trait<Selection, std::void_t<decltype(&MemberProbe<Selection>::name)>> = false
 
-template <class Selection, class = void>
-inline constexpr bool kEndsRuns = false;
-template <class Selection>
-inline constexpr bool kEndsRuns<Selection, std::void_t<decltype(&Selection::end_run)>> = true;
-
-template <class Selection, class = void>
-inline constexpr bool kIsAsynchronous = false;
-template <class Selection>
-inline constexpr bool kIsAsynchronous<Selection, std::void_t<decltype(&Selection::submit_events)>> =
-    true;
-
-template <class Selection, class = void>
-inline constexpr bool kRegistersMemory = false;
-template <class Selection>
-inline constexpr bool
-    kRegistersMemory<Selection, std::void_t<decltype(&Selection::register_memory)>> = true;
+TALVIK_DETECT_MEMBER(kLoadsConditions, load_conditions);
+TALVIK_DETECT_MEMBER(kIsForkSafe, reinitialize_after_fork);
+TALVIK_DETECT_MEMBER(kEndsBlocks, end_block);
+TALVIK_DETECT_MEMBER(kEndsRuns, end_run);
+TALVIK_DETECT_MEMBER(kIsAsynchronous, submit_events);
+TALVIK_DETECT_MEMBER(kRegistersMemory, register_memory);
+#undef TALVIK_DETECT_MEMBER
 
 template <class Selection>
 void submit_events(void* instance, const talvik_event* const* events,
@@ -320,15 +307,15 @@ int call_selection(const Function& function, char* error, size_t error_capacity)
 
 }  // namespace detail
 
-/// Returns a table without paths; set `describe` in it. `Selection` has these members, which report
-/// failure by throwing:
+/// Returns a table without paths; set `describe` in it. `Selection` is not final, and has these
+/// public members, which report failure by throwing:
 ///   explicit Selection(const talvik_selection_context& context);
 ///   void select_event(const talvik_event& event, talvik::SelectionOutput output);
 ///   // Or instead. It ends each of `events`, or moves it elsewhere.
 ///   void submit_events(std::vector<talvik::PendingEvent>& events);
-///   void register_memory(const void* data, size_t size);  // Optional. See
-///   talvik_selection_plugin_v2. void reinitialize_after_fork();  // Optional. See
-///   talvik_selection_plugin_v2.
+///   // Both are optional. See talvik_selection_plugin_v2.
+///   void register_memory(const void* data, size_t size);
+///   void reinitialize_after_fork();
 ///   // Optional. Returns the version. See talvik_selection_plugin_v2.
 ///   std::string load_conditions(uint32_t run, uint32_t luminosity_block);
 ///   void end_block(uint32_t run, uint32_t luminosity_block);  // Optional, likewise.
@@ -336,6 +323,8 @@ int call_selection(const Function& function, char* error, size_t error_capacity)
 template <class Selection>
 constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
                                                               const char* version) {
+  static_assert(!std::is_final_v<Selection>,
+                "remove `final`: only a derived class can detect every optional member");
   talvik_selection_plugin_v2 plugin{};
   plugin.abi_version = TALVIK_ABI_VERSION_2;
   plugin.struct_size = sizeof plugin;

@@ -3,37 +3,50 @@
 import importlib.machinery
 import importlib.util
 import linecache
+import os
 import sys
 import types
 from collections.abc import Sequence
 from pathlib import Path
 
+PACKAGE_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
 
-class SiblingFinder:
-    """Finds the modules beside the script, and refuses one whose checksum the menu would lack."""
+
+class ModuleFinder:
+    """Also finds the modules beside the script. It refuses a module that is not installed, and
+    whose checksum the menu would lack."""
 
     def __init__(self, directory: Path, listed_files: list[str] | None) -> None:
         self.directory = directory
         self.listed_paths = None if listed_files is None else {
             Path(name).resolve() for name in listed_files}
-        self.package_names: set[str] = set()
+        # Whether each directory has installed modules, before the script can change sys.path.
+        self.roots = {Path(os.path.abspath(entry)): Path(entry).resolve() != directory.resolve()
+                      for entry in sys.path}
+        self.roots |= {Path(os.path.abspath(directory)): False, directory.resolve(): False}
+
+    def is_installed(self, file: Path) -> bool:
+        for parent in Path(os.path.abspath(file)).parents:
+            if parent.name in PACKAGE_DIRECTORY_NAMES:
+                return True
+            if parent in self.roots:
+                return self.roots[parent]
+        return False
 
     def find_spec(self, name: str, path: Sequence[str] | None,
                   target: types.ModuleType | None = None) -> importlib.machinery.ModuleSpec | None:
         finder = importlib.machinery.PathFinder
-        if path is None:
-            if finder.find_spec(name):  # An installed module comes first.
-                return None
-            path = [str(self.directory)]
-            self.package_names.add(name)
-        elif name.partition(".")[0] not in self.package_names:
-            return None
-        spec = finder.find_spec(name, path)
+        spec = finder.find_spec(name, path, target)
+        if not spec and path is None:  # An installed module comes first.
+            spec = finder.find_spec(name, [str(self.directory)], target)
         if not spec or not spec.origin:
             return spec
-        if self.listed_paths is not None and Path(spec.origin).resolve() not in self.listed_paths:
-            raise ImportError(f"add {spec.origin} to selection.files, so that the menu records it")
-        if spec.origin.endswith(".py"):
+        file = Path(getattr(spec.loader, "archive", spec.origin))
+        if self.is_installed(file):
+            return spec
+        if self.listed_paths is not None and file.resolve() not in self.listed_paths:
+            raise ImportError(f"add {file} to selection.files, so that the menu records it")
+        if file.suffix == ".py":
             spec.loader = UncachedLoader(name, spec.origin)
         return spec
 
@@ -52,7 +65,7 @@ def load_selection_class(source: bytes, path: str, listed_files: list[str] | Non
     lines = importlib.util.decode_source(source).splitlines(keepends=True)
     linecache.cache[path] = (len(source), None, lines, path)
     position = sys.meta_path.index(importlib.machinery.PathFinder)
-    sys.meta_path.insert(position, SiblingFinder(Path(path).parent, listed_files))
+    sys.meta_path.insert(position, ModuleFinder(Path(path).parent, listed_files))
     module = sys.modules["talvik_script"] = types.ModuleType("talvik_script")
     module.__file__ = path
     exec(code, vars(module))

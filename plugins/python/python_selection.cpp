@@ -51,6 +51,11 @@ class ScriptSelection {
         path_indices[path] = path_names_.size();
         path_names_.push_back(path.cast<std::string>());
       }
+      for (const char* name :
+           {"load_conditions", "end_block", "end_run", "reinitialize_after_fork"}) {
+        if (py::hasattr(instance, name) && !py::hasattr(selection_class, name))
+          throw std::runtime_error(std::string(name) + " must be a method of the class Selection");
+      }
       version_ = py::str(py::getattr(instance, "version", py::str("unversioned")));
       instance_ = instance.release();
       path_indices_ = path_indices.release();

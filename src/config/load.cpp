@@ -93,7 +93,8 @@ Config parse_config(std::string_view text, const std::string& name,
 }
 
 Config parse_recorded_config(std::string_view text, const std::string& name) {
-  return read_config(remove_aggregators(text), name, {}, TableReader::UnknownKeys::kRemove);
+  return read_config(remove_aggregators(quote_released_keys(text)), name, {},
+                     TableReader::UnknownKeys::kRemove);
 }
 
 Duration read_recorded_latency_limit(std::string_view text) {

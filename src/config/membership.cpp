@@ -4,22 +4,48 @@
 #include <toml++/toml.h>
 
 #include "config/load.h"
+#include "config/syntax/toml_text.h"
 
 namespace talvik {
 namespace {
 
+/// Removes the keys of the members and of the menu from `document`, and returns them.
+toml::table extract_reloadable_keys(toml::table& document) {
+  toml::table extracted;
+  const auto get_table = [](toml::table& parent, std::string_view key) -> toml::table& {
+    return *parent.emplace<toml::table>(key).first->second.as_table();
+  };
+  const auto move_key = [](toml::table& source, toml::table& destination, std::string_view key) {
+    if (toml::node* value = source.get(key)) destination.insert(key, std::move(*value));
+    source.erase(key);
+  };
+  for (const char* key : {"filters", "storage_nodes", "retired"})
+    move_key(get_table(document, "cluster"), get_table(extracted, "cluster"), key);
+  for (const char* key : {"host", "selection"}) move_key(document, extracted, key);
+  for (const char* key : kWorkerKeys)
+    move_key(get_table(extracted, "selection"), get_table(document, "selection"), key);
+  return extracted;
+}
+
 toml::table parse_without_members(const Config& config) {
   toml::table document = toml::parse(config.text);
-  toml::table& cluster = *document.emplace<toml::table>("cluster").first->second.as_table();
-  for (const char* key : {"filters", "storage_nodes", "retired"}) cluster.erase(key);
-  document.erase("host");
-  toml::table worker_settings;
-  for (const char* key : kWorkerKeys) {
-    if (const toml::node* value = document["selection"][key].node())
-      worker_settings.insert(key, *value);
-  }
-  document.insert_or_assign("selection", std::move(worker_settings));
+  extract_reloadable_keys(document);
   return document;
+}
+
+/// Returns the text of `current` with the members and the menu of `next`.
+std::string format_reloaded_text(const Config& current, const Config& next) {
+  toml::table document = parse_without_members(current);
+  toml::table next_document = toml::parse(next.text);
+  toml::table reloaded = extract_reloadable_keys(next_document);
+  for (auto&& [key, value] : reloaded) {
+    if (toml::table* table = document[key].as_table()) {
+      for (auto&& [name, member] : *value.as_table()) table->insert(name, std::move(member));
+    } else {
+      document.insert(key, std::move(value));
+    }
+  }
+  return format_toml(std::move(document));
 }
 
 /// Returns the path of a key of `first` that `second` lacks or sets differently.
@@ -128,6 +154,7 @@ void adopt_members(Config& config, const Config& next) {
   }
   config.retired_nodes = next.retired_nodes;
   copy_selection(config, next);
+  config.text = format_reloaded_text(config, next);
 }
 
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next) {

@@ -20,7 +20,8 @@ void check_membership_change(const Config& current, const Config& next);
 /// trigger changes its host: it is a manager, whose clients keep their addresses, or has that role.
 void check_control_hosts(const Config& current, const Config& next, NodeId running_node);
 
-/// Calls check_membership_change, then gives `config` the members and [selection] of `next`.
+/// Calls check_membership_change, then gives `config` the members and [selection] of `next`,
+/// also in its text.
 void adopt_members(Config& config, const Config& next);
 
 /// Returns a key, other than those of the members and the menu, that the two files set differently.

@@ -12,6 +12,11 @@ Config parse_menu_file(const Config& cluster, std::string_view text, const std::
       if (table.contains(key)) table.fail(key, "belongs in the cluster file, not in a menu");
     }
     read_selection_menu(table, config);
+    for (const char* key : {"parameters", "files"}) {
+      if (config.selection.plugin.empty() && table.contains(key)) {
+        table.fail(key, "needs selection.plugin, because the file replaces the whole menu");
+      }
+    }
     read_builtin_selection(table, config);
   };
   const auto read_root = [&](TableReader& root) {

@@ -10,4 +10,8 @@ namespace talvik {
 /// aggregators. Text that is not TOML is returned unchanged.
 std::string remove_aggregators(std::string_view text);
 
+/// Quotes the keys with an apostrophe or a tab, which releases before cluster version 7 recorded
+/// without quotes.
+std::string quote_released_keys(std::string_view text);
+
 }  // namespace talvik

@@ -88,9 +88,13 @@ struct Menu {
 struct MenuOrigin {
   bool is_configured = false;  ///< By a `configure` command, and not from the cluster file.
   /// MenuRequest::compute_settings_hash of the active manager's cluster file at the last `apply` or
-  /// `configure`, or else at the first menu.
+  /// `configure`, or else at the first menu. For earlier releases, see is_released_origin.
   uint64_t settings_hash = 0;
-  TALVIK_FIELDS(is_configured, settings_hash)
+  /// The run that was open when `configure` set the menu, or 0. Its prescales are not inherited.
+  Since<7, RunNumber> configured_run;
+  /// The prescales of paths that an earlier library of this menu had. They apply if a path returns.
+  Since<7, std::vector<MenuPath>> absent_paths;
+  TALVIK_FIELDS(is_configured, settings_hash, configured_run, absent_paths)
 };
 
 /// Follows the RunStart of `run` in its entry. With `run` = 0, it sets the menu of the next run.

@@ -56,15 +56,10 @@ std::string_view take_path_name(std::string_view& text,
 
 uint64_t SelectionDescription::compute_id() const { return compute_crc64(encode(*this)); }
 
-// Without `files`, it equals the hash of a node in a MenuGeneration of ledger version 5.
 uint64_t MenuRequest::compute_settings_hash() const {
-  Bytes settings =
-      encode(SelectionCode{code.library.substr(code.library.rfind('/') + 1), {}, code.parameters});
-  Encoder encoder(settings);
-  encoder.write(paths);
-  encoder.write(streams);
-  for (const std::string& file : files) encoder.write(file);
-  return compute_crc64(settings) ^ compute_crc64(view_text(code.library));
+  MenuRequest settings = *this;
+  settings.code.digest = {};
+  return compute_crc64(encode(settings));
 }
 
 std::string format_selection_hash(uint64_t settings_hash) {
@@ -77,11 +72,27 @@ SelectionDescription describe_selection(const Menu& menu) {
   return description;
 }
 
-MenuRequest create_menu_request(const Menu& menu, const SelectionDescription& selection) {
-  MenuRequest request{menu.code, menu.paths, menu.streams, list_selection_files(menu.version)};
-  const std::set<std::string_view> names(selection.path_names.begin(), selection.path_names.end());
-  std::erase_if(request.paths, [&](const MenuPath& path) { return !names.contains(path.name); });
+MenuRequest create_menu_request(const Menu& menu) {
+  MenuRequest request{menu.code, {}, menu.streams, list_selection_files(menu.version)};
+  for (const MenuPath& path : menu.paths) {
+    if (!path.streams.empty())
+      request.paths.push_back({.name = path.name, .streams = path.streams});
+  }
   return request;
+}
+
+void set_prescales(MenuRecord& record, std::span<const MenuPath> prescales) {
+  std::vector<MenuPath>& absent_paths = record.origin.absent_paths.value;
+  std::map<std::string, double> values;
+  for (const MenuPath& path : absent_paths) values[path.name] = path.prescale;
+  for (const MenuPath& path : prescales) values[path.name] = path.prescale;
+  for (MenuPath& path : record.menu.paths) {
+    if (const auto value = values.extract(path.name)) path.prescale = value.mapped();
+  }
+  absent_paths.clear();
+  for (const auto& [name, prescale] : values) {
+    if (prescale != 1) absent_paths.push_back({name, prescale});
+  }
 }
 
 std::vector<uint16_t> find_paths(const SelectionDescription& selection,

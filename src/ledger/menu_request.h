@@ -1,6 +1,8 @@
 // A Menu is made from what an operator asks for and what the running plug-in says of itself.
 #pragma once
 
+#include <map>
+
 #include "ledger/menu.h"
 
 namespace talvik {
@@ -28,12 +30,23 @@ struct MenuRequest {
   uint64_t compute_settings_hash() const;
 };
 
+/// Identifies the [selection] table of a cluster file.
+struct SelectionTableId {
+  uint64_t hash = 0;  ///< See MenuRequest::compute_settings_hash.
+  std::string library;
+  /// The hash before cluster version 7, for each path by which that may have named the library.
+  std::map<std::string, uint64_t> released_hashes;
+};
+
 std::string format_selection_hash(uint64_t settings_hash);
 
 SelectionDescription describe_selection(const Menu& menu);
 
-/// Returns the settings of `menu`, without those of the paths that `selection` lacks.
-MenuRequest create_menu_request(const Menu& menu, const SelectionDescription& selection = {});
+/// Returns the settings of `menu` without its prescales, so it names only the paths with streams.
+MenuRequest create_menu_request(const Menu& menu);
+
+/// Sets `prescales` in `record`. Those of paths that its menu lacks go to MenuOrigin::absent_paths.
+void set_prescales(MenuRecord& record, std::span<const MenuPath> prescales);
 
 /// Returns the index of each of `names`. Throws InputError if `selection` lacks one.
 std::vector<uint16_t> find_paths(const SelectionDescription& selection,

@@ -11,6 +11,18 @@ struct ReleasedMask {
   TALVIK_FIELDS(source, events)
 };
 
+// Without `files`, it equals the hash of a node in a MenuGeneration of ledger version 5. Equal
+// changes at the ends of `library` and of the last file cancel each other.
+uint64_t compute_released_hash(const MenuRequest& table, const std::string& library) {
+  Bytes settings =
+      encode(SelectionCode{library.substr(library.rfind('/') + 1), {}, table.code.parameters});
+  Encoder encoder(settings);
+  encoder.write(table.paths);
+  encoder.write(table.streams);
+  for (const std::string& file : table.files) encoder.write(file);
+  return compute_crc64(settings) ^ compute_crc64(view_text(library));
+}
+
 }  // namespace
 
 // MenuOrigin::settings_hash lacked the directory of the cluster file's library. Only a baseline has
@@ -24,12 +36,26 @@ static void convert_menu_origin(MenuOrigin& origin, const std::string& library,
                              : origin.settings_hash ^ compute_crc64(view_text(library));
 }
 
+SelectionTableId identify_selection_table(const MenuRequest& table,
+                                          const std::string& library_target) {
+  SelectionTableId id{table.compute_settings_hash(), table.code.library};
+  id.released_hashes[id.library] = compute_released_hash(table, id.library);
+  if (!library_target.empty())
+    id.released_hashes[library_target] = compute_released_hash(table, library_target);
+  return id;
+}
+
 bool is_released_origin(const MenuOrigin& origin, const std::string& library,
-                        const std::string& file_library, uint64_t file_hash) {
+                        const SelectionTableId& table) {
   using std::filesystem::path;
-  return origin.is_configured && path(library).filename() != path(file_library).filename() &&
-         (origin.settings_hash ^ compute_crc64(view_text(library))) ==
-             (file_hash ^ compute_crc64(view_text(file_library)));
+  return std::ranges::any_of(table.released_hashes, [&](const auto& entry) {
+    const auto& [file_library, file_hash] = entry;
+    if (origin.settings_hash == file_hash) return origin.is_configured || library == file_library;
+    // Beside a configured menu, version 4 did not record the directory of the file's library.
+    return origin.is_configured && path(library).filename() != path(file_library).filename() &&
+           (origin.settings_hash ^ compute_crc64(view_text(library))) ==
+               (file_hash ^ compute_crc64(view_text(file_library)));
+  });
 }
 
 void convert_released_menu_record(LedgerState& state, const LedgerRecord& record) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_state.h"
+#include "ledger/menu_request.h"
 
 namespace talvik {
 
@@ -12,10 +13,14 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
 /// Call it after `state` has applied `record` from an entry before version 6.
 void convert_released_menu_record(LedgerState& state, const LedgerRecord& record);
 
-/// True if ledger version 4 recorded `origin` for a configured menu with `library`, beside a
-/// cluster file with `file_hash`, whose `file_library` has another name and an unrecorded
-/// directory.
+/// `library_target` is the library of `table` with its symbolic links resolved, as earlier releases
+/// recorded a relative path. It may be empty.
+SelectionTableId identify_selection_table(const MenuRequest& table,
+                                          const std::string& library_target = {});
+
+/// True if a release before cluster version 7 recorded `origin`, for a menu with `library`, beside
+/// a cluster file with `table`.
 bool is_released_origin(const MenuOrigin& origin, const std::string& library,
-                        const std::string& file_library, uint64_t file_hash);
+                        const SelectionTableId& table);
 
 }  // namespace talvik

@@ -129,6 +129,7 @@ class NodeProcess {
     const auto log = create_etcd_log(config_, loop_);
     ManagerSettings settings(config_);
     settings.menu = load_menu_request(config_);
+    settings.selection_table = identify_selection_table(config_);
     Manager manager(std::move(settings), id_.index, draw_system_random(), transport_, *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
@@ -148,7 +149,9 @@ class NodeProcess {
     restart_hooks_.is_ready = [&] { return manager.is_ready(); };
     ControlServer server(config_, id_.index, loop_, manager);
     control_server_ = &server;
-    set_selection_hash_ = [&](uint64_t hash) { manager.set_selection_hash(hash); };
+    handle_reload_ = [&](const Config& next) {
+      manager.set_cluster_file(next.text, identify_selection_table(next));
+    };
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }
@@ -156,7 +159,9 @@ class NodeProcess {
   void run_filter() {
     const auto selection = create_selection_pool(make_pool_settings(config_, id_.index), loop_);
     Filter filter(config_, id_.index, draw_system_random(), transport_, *selection);
-    set_selection_hash_ = [&](uint64_t hash) { selection->set_settings_hash(hash); };
+    handle_reload_ = [&](const Config& next) {
+      selection->set_settings_hash(make_menu_request(next).compute_settings_hash());
+    };
     loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);
   }
@@ -208,7 +213,7 @@ class NodeProcess {
     if (storage_server_ != nullptr) storage_server_->set_members(*next);
     if (readouts_ != nullptr) readouts_->set_members(*next);
     transport_.set_members(*next);
-    if (set_selection_hash_) set_selection_hash_(make_menu_request(*next).compute_settings_hash());
+    if (handle_reload_) handle_reload_(*next);
     role_->handle_membership(get_membership(*next), now);
     spdlog::info("reloaded: filters={} storage_nodes={} retired={}", next->cluster.filters,
                  next->cluster.storage_nodes, next->retired_nodes.size());
@@ -261,7 +266,7 @@ class NodeProcess {
   ReadoutProcess* readouts_ = nullptr;
   ControlServer* control_server_ = nullptr;
   DataServer* storage_server_ = nullptr;
-  std::function<void(uint64_t)> set_selection_hash_;
+  std::function<void(const Config&)> handle_reload_;
   std::unique_ptr<const Config> reloaded_config_;
   ClaimedDisk* disk_ = nullptr;
   DiskReport disk_report_;

@@ -30,9 +30,10 @@ CORRECTIONS = {"block": "I", "time": "q", "vetoed": "Q", "dead_time": "q", "skip
                "type_dead_times": [{"type": "H", "duration": "q"}], "uncertain_vetoed": "Q"}
 STREAM = {"name": "string", "flags": "B"}
 KEPT_EVENT = {"index": "I", "flags": "H", "paths": "Q"}
+MENU_PATH = {"name": "string", "prescale": "d", "streams": ["string"]}
 MENU = {"library": "string", "digest": "digest", "parameters": "string", "name": "string",
-        "version": "string", "paths": [{"name": "string", "prescale": "d", "streams": ["string"]}],
-        "streams": [STREAM]}
+        "version": "string", "paths": [MENU_PATH], "streams": [STREAM]}
+MENU_ORIGIN = {"run": "I", "is_configured": "?", "settings_hash": "Q"}
 PRESCALE_CHANGE = {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}
 TRIGGER_PROGRESS = {"run": "I", **INTERVAL, **UNCERTAINTY, "ends_in_pause": "?", "ends_block": "?",
                     "flags": "B"}
@@ -69,7 +70,7 @@ LEDGER_RECORDS = [
     ("resync", {"run": "I", "counter_origin": ("Q",)}),
     ("notice", {"run": "I", "unix_time_ns": "q", "kind": "B", "severity": "B", "code": "string",
                 "node": "string", "message": "string"}),
-    ("menu", {"run": "I", "is_configured": "?", "settings_hash": "Q", **MENU}),
+    ("menu", {**MENU_ORIGIN, "configured_run": "I", "absent_paths": [MENU_PATH], **MENU}),
     ("prescale_change", PRESCALE_CHANGE),
     ("prescale_start", {"run": "I", "first_event": "Q"}),
     ("path_counts", {"run": "I", "block": "I", "packed_counts": ["B"]}),
@@ -274,6 +275,8 @@ def decode_entry(body):
     entry["records"] = []
     for _ in range(decoder.read_value("I")):
         name, schema = LEDGER_RECORDS[decoder.read_value("B")]
+        if name == "menu" and entry["version"] < 7:
+            schema = MENU_ORIGIN | MENU
         entry["records"].append({"type": name, **decoder.read_value(schema)})
     decoder.read_last_value({})
     return entry

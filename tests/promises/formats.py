@@ -121,7 +121,7 @@ RECORD_LAYOUTS = [
     ("retirement", "I", "run"),
     ("resync", "I", "run"),
     ("notice", "IqBB", "run unix_ns notice_kind severity"),
-    ("menu", "I?Q", "run is_configured settings_hash"),
+    ("menu", "I?QI", "run is_configured settings_hash configured_run"),
     ("prescale_change", "II", "run luminosity_block"),
     ("prescale_start", "IQ", "run first_event"),
     ("path_counts", "II", "run luminosity_block"),
@@ -226,14 +226,16 @@ def decode_path_counts(data):
     return counts
 
 
+def decode_prescale(decoder):
+    """Decodes a path of a MenuRecord."""
+    decoder.read_string()
+    (prescale,) = decoder.read_values("d")
+    decoder.read_items(decoder.read_string)
+    return prescale
+
+
 def decode_menu(decoder):
     """Decodes a MenuRecord from `library` on, and returns the prescale of each path."""
-
-    def read_prescale():
-        decoder.read_string()
-        (prescale,) = decoder.read_values("d")
-        decoder.read_items(decoder.read_string)
-        return prescale
 
     def read_stream():
         decoder.read_string()
@@ -249,7 +251,7 @@ def decode_menu(decoder):
     decoder.read_values("32s")
     for _ in range(3):
         decoder.read_string()
-    prescales = decoder.read_items(read_prescale)
+    prescales = decoder.read_items(lambda: decode_prescale(decoder))
     decoder.read_items(read_stream)
     return prescales
 
@@ -287,6 +289,7 @@ def decode_ledger_records(decoder):
     elif kind == "notice":
         record.code, record.node, record.message = (decoder.read_string() for _ in range(3))
     elif kind == "menu":
+        record.absent_prescales = decoder.read_items(lambda: decode_prescale(decoder))
         record.prescales = decode_menu(decoder)
     elif kind in ("prescale_change", "prescale_request"):
         record.prescales = dict(decoder.read_list("Hd"))

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "config/syntax/overrides.h"
 #include "config/syntax/toml_depth.h"
+#include "config/syntax/toml_text.h"
 
 namespace talvik {
 namespace {
@@ -22,6 +24,27 @@ std::string format_scalar(const toml::node& node) {
 }
 
 bool is_from_file(const toml::node& node) { return node.source().begin.line != 0; }
+
+using std::filesystem::path;
+
+path resolve_links(const path& directory, const path& relative, std::error_code& error) {
+  return weakly_canonical(directory / relative, error);
+}
+
+path keep_links(const path& directory, const path& relative, std::error_code& error) {
+  return weakly_canonical(directory, error) / relative.lexically_normal();
+}
+
+path keep_links_after_last_parent(const path& directory, const path& relative,
+                                  std::error_code& error) {
+  path prefix;
+  path suffix;
+  for (const path& component : relative) {
+    suffix /= component;
+    if (component == "..") prefix /= std::exchange(suffix, {});
+  }
+  return keep_links(directory / prefix, suffix, error);
+}
 
 }  // namespace
 
@@ -85,9 +108,13 @@ TableReader::Document TableReader::read_document(std::string_view text, const st
   }
   Document result;
   visit_table({document, name, unknown_keys, result}, visitor);
-  std::ostringstream stream;
-  stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  result.text = stream.str();
+  result.text = format_toml(std::move(document));
+  try {
+    // Each run records this text, and cannot be read without it.
+    if (unknown_keys == UnknownKeys::kRefuse) parse_toml(result.text);
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("{} cannot be recorded as TOML: {}", name, error.description()));
+  }
   return result;
 }
 
@@ -209,7 +236,7 @@ void TableReader::read_text(std::string_view key, std::string& target) {
 
 // Also replaces the value, or element `index` of the array, in the document.
 std::filesystem::path TableReader::resolve_path(std::string_view key, size_t index,
-                                                std::string_view text, bool keeps_links) {
+                                                std::string_view text, PathResolver resolver) {
   toml::node& value = *state_.table.get(key);
   toml::node& node = value.is_array() ? value.as_array()->at(index) : value;
   if (!node.is_string()) throw InputError("expected a path in quotes");
@@ -219,22 +246,29 @@ std::filesystem::path TableReader::resolve_path(std::string_view key, size_t ind
       std::filesystem::absolute(".") /
       (is_from_file(node) ? std::filesystem::path(state_.file_name).parent_path() : "");
   std::error_code error;
-  path = keeps_links ? weakly_canonical(directory, error) / path.lexically_normal()
-                     : weakly_canonical(directory / path, error);
+  path = resolver(directory, path, error);
   if (error) throw InputError("cannot resolve the path: " + error.message());
   *node.as_string() = path.string();
   return path;
 }
 
 void TableReader::read_path(std::string_view key, std::filesystem::path& target) {
-  read_value(key, target, [&](std::string_view text) { return resolve_path(key, 0, text, false); });
+  read_value(key, target,
+             [&](std::string_view text) { return resolve_path(key, 0, text, resolve_links); });
+  record_value(key, target.filename());
+}
+
+void TableReader::read_link_path(std::string_view key, std::filesystem::path& target) {
+  read_value(key, target, [&](std::string_view text) {
+    return resolve_path(key, 0, text, keep_links_after_last_parent);
+  });
   record_value(key, target.filename());
 }
 
 void TableReader::read_paths(std::string_view key, std::vector<std::string>& target) {
   size_t index = 0;
   read_list(key, target,
-            [&](std::string_view text) { return resolve_path(key, index++, text, true); });
+            [&](std::string_view text) { return resolve_path(key, index++, text, keep_links); });
 }
 
 void TableReader::read_json(std::string_view key, std::string& target) {

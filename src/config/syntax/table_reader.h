@@ -102,6 +102,8 @@ class TableReader {
   void read_text(std::string_view key, std::string& target);
   /// A relative path starts at the file's directory, or for an override at the working directory.
   void read_path(std::string_view key, std::filesystem::path& target);
+  /// Like read_path, but `target` keeps its symbolic links, so it follows a later change of one.
+  void read_link_path(std::string_view key, std::filesystem::path& target);
   /// Like read_path, for an array or a single path. It does not resolve their symbolic links.
   void read_paths(std::string_view key, std::vector<std::string>& target);
   /// Converts the table [key], whatever keys it has, to a JSON object.
@@ -109,6 +111,9 @@ class TableReader {
 
  private:
   struct State;
+  using PathResolver = std::filesystem::path (*)(const std::filesystem::path& directory,
+                                                 const std::filesystem::path& relative,
+                                                 std::error_code& error);
 
   template <class T>
   static constexpr uint64_t kMaxValue =
@@ -120,7 +125,7 @@ class TableReader {
   static std::string format_number(double value);
   static size_t find_name(std::string_view text, const std::vector<std::string_view>& names);
   std::filesystem::path resolve_path(std::string_view key, size_t index, std::string_view text,
-                                     bool keeps_links);
+                                     PathResolver resolver);
   void record_value(std::string_view key, std::string value);
   void visit_scalars(std::string_view key, bool allow_array,
                      const std::function<void(std::string_view)>& visitor);

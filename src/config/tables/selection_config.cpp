@@ -111,7 +111,7 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
 
 void read_selection_menu(TableReader& table, Config& config) {
   SelectionConfig& selection = config.selection;
-  table.read_path("plugin", selection.plugin);
+  table.read_link_path("plugin", selection.plugin);
   table.read_paths("files", selection.files);
   table.read_json("parameters", selection.parameters);
   table.read_tables("path", [&](auto& entry) { read_trigger_path(entry, selection.paths); });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/preferred_filters.h"
+#include "ledger/released_checkpoint.h"
 #include "ledger/selection_version.h"
 #include "plugin/builtin_parameters.h"
 #include "plugin/selection/library_store.h"
@@ -64,6 +65,12 @@ std::string compute_selection_hash(const Config& config) {
   return format_selection_hash(make_menu_request(config).compute_settings_hash());
 }
 
+SelectionTableId identify_selection_table(const Config& config) {
+  std::error_code error;
+  return identify_selection_table(make_menu_request(config),
+                                  canonical(config.selection.plugin, error));
+}
+
 MenuRequest load_menu_request(const Config& config) {
   MenuRequest request = make_menu_request(config);
   if (!request.code.library.empty())
@@ -72,7 +79,7 @@ MenuRequest load_menu_request(const Config& config) {
 }
 
 MenuRequest load_applied_request(const Config& config, const MenuReport& menu) {
-  if (menu.ignores_cluster_file || !menu.is_recorded) return load_menu_request(config);
+  if (menu.ignores_cluster_file || !menu.is_configured) return load_menu_request(config);
   if (menu.next_library.empty()) return {};
   return {{menu.next_library, compute_library_digest(menu.next_library)}};
 }

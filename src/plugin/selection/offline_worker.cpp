@@ -32,6 +32,13 @@ void OfflineWorker::start_process() {
                    std::vector{event_memory_.get_descriptor(), scheduler_->get_queue_descriptor(),
                                scheduler_->get_product_descriptor(), notification_.get()});
   StartReport report = process_->wait_for_report(library_.get_path(), Duration::max());
+  if (!description_.path_names.empty() &&
+      report.description.compute_id() != description_.compute_id()) {
+    throw InputError(fmt::format(
+        "a new worker of plug-in {} has another version, other dependencies or other paths than "
+        "the first",
+        description_.name));
+  }
   description_ = std::move(report.description);
   scheduler_->set_selection(description_.path_names.size(), report.is_asynchronous);
   if (!process_->send_message({WorkerMessage::kRunSlots, 0, kAsynchronousSlotCount}))

@@ -63,8 +63,12 @@ class WorkerPool final : public SelectionPool {
       environment_.requested_digests.push_back(selection.code.digest);
     SelectionRequest request = full_request;
     std::map<uint64_t, WorkerGroup> groups;
-    if (environment_.settings.exclusive && !request.is_run_open && !request.selections.empty()) {
-      request.selections = {full_request.selections.back()};
+    refused_id_.reset();
+    if (environment_.settings.exclusive && !request.selections.empty()) {
+      const RequestedSelection& last = full_request.selections.back();
+      request.selections = {request.is_run_open ? full_request.selections.front() : last};
+      if (last.is_candidate && last.compute_id() != request.selections.front().compute_id())
+        refused_id_ = last.compute_id();
     } else if (status_.get_state(request.retained_id).phase == SelectionState::kReady) {
       groups.insert(groups_.extract(request.retained_id));
     }
@@ -159,6 +163,11 @@ class WorkerPool final : public SelectionPool {
       status_.selections.push_back(group.get_state());
       usage_.memory_size += group.get_memory_size();
     }
+    if (refused_id_) {
+      status_.selections.push_back(
+          {*refused_id_, SelectionState::kFailed, 0,
+           "with selection.exclusive, the menu can change only between runs"});
+    }
   }
 
   void update_deadline() {
@@ -189,6 +198,7 @@ class WorkerPool final : public SelectionPool {
   WorkerEnvironment environment_;
   std::map<uint64_t, WorkerGroup> groups_;  // By selection id.
   WorkerGroup* first_group_ = nullptr;
+  std::optional<uint64_t> refused_id_;  // Of a candidate that would need a second worker.
   bool stores_unselected_ = false;
   SelectionStatus status_;
   WorkerUsage usage_;

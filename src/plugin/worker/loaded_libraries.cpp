@@ -12,6 +12,8 @@
 #include <cerrno>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/random.h"
@@ -95,13 +97,56 @@ bool flush_earlier_writes(const FileDescriptor& file) {
 
 /// Returns a zero byte in a private copy of the file's first page, or null if the file is gone.
 /// Truncation discards even such copies, so the byte then reverts to the ELF magic number.
-const uint8_t* map_canary(const char* path) {
-  const FileDescriptor file(open(path, O_RDONLY | O_CLOEXEC));
+const uint8_t* map_canary(const FileDescriptor& file) {
   if (!file) return nullptr;
   void* page = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE, file.get(), 0);
   check_system_call(page != MAP_FAILED, "mmap of a dependency");
   return new (page) uint8_t{0};
 }
+
+/// The device and inode of each file mapping of this process. Unlike stat, it gives the same pair
+/// for every mapping of a file on an overlay or a subvolume.
+class MappedInodes {
+ public:
+  MappedInodes() {
+    std::ifstream mappings("/proc/self/maps");
+    for (std::string line; std::getline(mappings, line);) {
+      Mapping mapping;
+      uintptr_t end = 0;
+      char separator = 0;
+      std::string ignored;
+      std::istringstream(line) >> std::hex >> mapping.start >> separator >> end >> ignored >>
+          ignored >> mapping.inode.first >> std::dec >> mapping.inode.second;
+      if (mapping.inode.second != 0) mappings_[end] = mapping;
+    }
+  }
+
+  /// True if `library` maps the file that is mapped at `address`, or has moved all its segments to
+  /// anonymous memory.
+  bool is_same_file(const dl_phdr_info& library, const volatile void* address) const {
+    for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
+      const auto inode = find_inode(library.dlpi_addr + segment.p_vaddr);
+      if (segment.p_type == PT_LOAD && inode)
+        return inode == find_inode(reinterpret_cast<uintptr_t>(address));
+    }
+    return true;
+  }
+
+ private:
+  using Inode = std::pair<std::string, uint64_t>;
+  struct Mapping {
+    uintptr_t start = 0;
+    Inode inode;
+  };
+
+  std::optional<Inode> find_inode(uintptr_t address) const {
+    const auto next = mappings_.upper_bound(address);
+    if (next == mappings_.end() || next->second.start > address) return std::nullopt;
+    return next->second.inode;
+  }
+
+  std::map<uintptr_t, Mapping> mappings_;  // By end address.
+};
 
 }  // namespace
 
@@ -117,6 +162,13 @@ LoadedLibraries::LoadedLibraries(std::span<const std::string> selection_files) {
       throw InputError(fmt::format("selection.files: {} is not a readable, regular file", path));
   }
   for (const dl_phdr_info& library : list_libraries()) initial_paths_.insert(library.dlpi_name);
+}
+
+void LoadedLibraries::record_linked_libraries() {
+  for (const dl_phdr_info& library : list_libraries()) {
+    const FileDescriptor file(open(library.dlpi_name, O_PATH | O_CLOEXEC));
+    linked_stamps_[library.dlpi_name] = read_modification_stamp(file.get()).value_or(0);
+  }
 }
 
 std::vector<std::string> LoadedLibraries::list_dependencies(
@@ -137,11 +189,12 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
     dependency.build_id.assign(id.begin(), id.end());
     dependency.file = FileDescriptor(open(library.dlpi_name, O_PATH | O_CLOEXEC));
     dependency.verified_stamp = read_modification_stamp(dependency.file.get()).value_or(0);
-    dependency.canary = map_canary(library.dlpi_name);
+    dependency.canary = map_canary(open_for_reading(dependency.file));
     memory_files_.add_file(library.dlpi_name);
     checked_libraries.emplace_back(library, &dependency);
   }
   if (!checked_libraries.empty()) std::this_thread::sleep_for(kTimestampInterval);
+  const MappedInodes inodes;
   for (const auto& [library, dependency] : checked_libraries) {
     const std::string name = std::filesystem::path(library.dlpi_name).filename();
     const ByteView id = dependency->build_id;
@@ -151,6 +204,14 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
     const std::optional<uint64_t> segment_checksum = compute_segment_checksum(library, file.get());
     if (!is_flushed || !checksum || !segment_checksum)
       throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
+    // The checksums must be of the code that `create` has run, and that stays mapped.
+    const auto initial_stamp = linked_stamps_.find(library.dlpi_name);
+    if (!inodes.is_same_file(library, dependency->canary) ||
+        (initial_stamp != linked_stamps_.end() &&
+         initial_stamp->second != dependency->verified_stamp)) {
+      throw InputError(
+          fmt::format("the dependency {} has changed during create", library.dlpi_name));
+    }
     dependency->checksum = *checksum;
     dependencies.push_back(
         id.empty() ? fmt::format("{}={:016x}", name, *checksum)

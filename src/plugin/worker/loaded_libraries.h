@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -22,9 +23,12 @@ class LoadedLibraries {
   /// identifies `selection_files`, and throws InputError if it cannot read one.
   explicit LoadedLibraries(std::span<const std::string> selection_files);
 
+  /// Call it between the load of the plug-in and `create`.
+  void record_linked_libraries();
   /// Returns those files and the libraries loaded since then, as in SelectionVersion::dependencies.
   /// It leaves out `plugin_path`, and each library whose file name matches one of the shell
-  /// patterns `unchecked_patterns`. From then on, is_overwritten covers them.
+  /// patterns `unchecked_patterns`. From then on, is_overwritten covers them. Throws InputError
+  /// if one has changed since it was loaded.
   std::vector<std::string> list_dependencies(const std::string& plugin_path,
                                              std::span<const std::string> unchecked_patterns);
   /// True if the file of a library was written in place, which changes this process's code and
@@ -51,6 +55,7 @@ class LoadedLibraries {
   };
 
   std::set<std::string> initial_paths_;
+  std::map<std::string, uint64_t> linked_stamps_;  // By path, before `create`.
   std::list<Dependency> dependencies_;
   std::vector<SelectionFile> selection_files_;
   MemoryFileGuard memory_files_;

@@ -108,6 +108,7 @@ class Worker {
   SelectionPlugin prepare_plugin() {
     if (setup_.thread_count > 1) consumer_.enable_concurrency();
     SelectionPlugin plugin = load_plugin(setup_);
+    libraries_.record_linked_libraries();
     if (!plugin.is_asynchronous()) return plugin;
     check_plugin_table(!setup_.is_one_of_several, setup_.library_path,
                        "it has submit, so one process takes all slots; remove "

@@ -21,14 +21,15 @@ struct CurrentTask {
 
 thread_local CurrentTask current_task;
 const WriteProtection* queue_protection = nullptr;
+pid_t worker_process_id = 0;  // A child of the selection inherits the handler and the queue.
 
 // Tells the filter which of the process's tasks crashed. After a crash that bypasses this handler,
 // such as a stack overflow, further attempts show that.
 void handle_crash(int signal_number) {
   queue_protection->allow_writes_in_handler();
-  if (const auto [task, input_checksum] = current_task; task != nullptr &&
-                                                        task->input_checksum == input_checksum &&
-                                                        task->state != TaskState::kDone) {
+  if (const auto [task, input_checksum] = current_task;
+      task != nullptr && getpid() == worker_process_id && task->input_checksum == input_checksum &&
+      task->state != TaskState::kDone) {
     task->state = TaskState::kCrashed;
   }
   raise(signal_number);
@@ -60,6 +61,7 @@ TaskConsumer::TaskConsumer(const LoadedLibraries& libraries)
 void TaskConsumer::enable_concurrency() {
   protection_.enable_concurrency();
   queue_protection = &protection_;
+  worker_process_id = getpid();
   struct sigaction action {};
   action.sa_handler = handle_crash;
   action.sa_flags = SA_RESETHAND;

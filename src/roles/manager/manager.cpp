@@ -146,8 +146,7 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
   if (active_) {
     active_->fill_cluster_status(status, now);
   } else {
-    status.menu.selection_hash = format_selection_hash(
-        settings_.reloaded_selection_hash.value_or(settings_.menu.compute_settings_hash()));
+    status.menu.selection_hash = format_selection_hash(settings_.selection_table.hash);
   }
   return status;
 }

@@ -27,7 +27,10 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   /// Only the diagnosis depends on `health`.
   void set_etcd_health(EtcdHealth health) { etcd_health_ = std::move(health); }
   /// See ManagerSettings. Call handle_membership after it.
-  void set_selection_hash(uint64_t hash) { settings_.reloaded_selection_hash = hash; }
+  void set_cluster_file(std::string configuration_text, SelectionTableId selection_table) {
+    settings_.configuration_text = std::move(configuration_text);
+    settings_.selection_table = std::move(selection_table);
+  }
   void set_restart_sender(RestartSender sender) { restart_sender_ = std::move(sender); }
   void handle_restart_report(NodeId process, RestartReport report, Time now) {
     processes_.handle_report(process, std::move(report), now);

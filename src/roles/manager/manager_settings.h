@@ -10,7 +10,8 @@ namespace talvik {
 
 struct Config;
 
-/// What a manager needs of the cluster file. Only `members` changes while it runs.
+/// What a manager needs of the cluster file. A reload changes only `members`,
+/// `configuration_text` and `selection_table`.
 struct ManagerSettings : ManagerConfig {
   struct SourceGroup {
     size_t index = 0;  ///< The sources outside all groups share the highest.
@@ -46,8 +47,7 @@ struct ManagerSettings : ManagerConfig {
   uint64_t large_fragment_bytes;  ///< See sum_large_fragment_bytes.
   uint64_t nominal_event_bytes;   ///< See estimate_event_bytes.
   MenuRequest menu;  ///< The constructor leaves it empty, because its digest needs a file.
-  /// Replaces the settings hash of `menu`, once the cluster file has been reloaded.
-  std::optional<uint64_t> reloaded_selection_hash;
+  SelectionTableId selection_table{menu.compute_settings_hash()};  ///< Of `menu`, until a reload.
 };
 
 }  // namespace talvik

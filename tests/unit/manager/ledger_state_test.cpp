@@ -68,7 +68,7 @@ TEST(LedgerStateTest, forget_automatic_mask_of_removed_source) {
   state.version = 4;
   state.source_failures = failures;
   Bytes checkpoint;
-  Encoder encoder(checkpoint);
+  Encoder encoder(checkpoint, state.version);
   size_t index = 0;
   const auto write_field = [&]<class Field>(const Field& field) {
     if constexpr (std::is_same_v<Field, std::vector<SourceMask>>) {

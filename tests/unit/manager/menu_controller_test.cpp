@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/load.h"
+#include "ledger/released_checkpoint.h"
 #include "ledger/selection_version.h"
 #include "roles/manager/menus/conditions_recorder.h"
 
@@ -17,6 +18,18 @@ constexpr uint16_t kFilterCount = 3;
 MenuRequest create_request(const std::string& text) {
   if (text.find('/') == std::string::npos) return {{.parameters = text}};
   return {{.library = text}};
+}
+
+/// Returns MenuOrigin::settings_hash as cluster version 6 computed it.
+uint64_t compute_released_hash(const MenuRequest& table) {
+  const std::string& library = table.code.library;
+  Bytes settings =
+      encode(SelectionCode{library.substr(library.rfind('/') + 1), {}, table.code.parameters});
+  Encoder encoder(settings);
+  encoder.write(table.paths);
+  encoder.write(table.streams);
+  for (const std::string& file : table.files) encoder.write(file);
+  return compute_crc64(settings) ^ compute_crc64(view_text(library));
 }
 
 /// Plays three filters, on which every requested selection is ready at once.
@@ -32,8 +45,12 @@ class MenuControllerTest : public testing::Test, public Transport {
   uint64_t get_malformed_frame_count() const override { return 0; }
 
   void activate_manager(const std::string& file_text) {
-    settings_.menu = create_request(file_text);
-    settings_.reloaded_selection_hash.reset();
+    activate_manager(create_request(file_text));
+  }
+
+  void activate_manager(const MenuRequest& table, const std::string& library_target = {}) {
+    settings_.menu = table;
+    settings_.selection_table = identify_selection_table(table, library_target);
     controller_.emplace(settings_, ledger_, filters_, *this, 1, now_);
     exchange_messages();
   }
@@ -89,6 +106,20 @@ class MenuControllerTest : public testing::Test, public Transport {
     Command command = create_configure(text);
     command.kind = Command::kApply;
     set_menu(command);
+  }
+
+  /// Applies the manager's table. Returns the reason for a refusal, or an empty string.
+  std::string apply_table() {
+    const Command command{
+        .kind = Command::kApply, .request_id = ++request_count_, .menu = settings_.menu};
+    controller_->prepare_command(command);
+    exchange_messages();
+    EXPECT_TRUE(controller_->prepare_command(command));
+    const MenuController::Translation translation = controller_->translate_configure(command);
+    controller_->clear_candidate();
+    if (const auto* reason = std::get_if<std::string>(&translation)) return *reason;
+    commit_records(translation);
+    return {};
   }
 
   void set_menu(const Command& command) {
@@ -163,7 +194,7 @@ TEST_F(MenuControllerTest, apply_an_edit_and_its_reversal) {
 
 TEST_F(MenuControllerTest, report_a_reloaded_edit_before_the_first_menu) {
   activate_manager("old");
-  settings_.reloaded_selection_hash = create_request("new").compute_settings_hash();
+  settings_.selection_table = identify_selection_table(create_request("new"));
   EXPECT_TRUE(get_report().ignores_cluster_file);
   apply_file("new");
   EXPECT_FALSE(get_report().ignores_cluster_file);
@@ -218,6 +249,89 @@ TEST_F(MenuControllerTest, inherit_prescale_that_follows_an_apply_but_not_a_conf
   EXPECT_EQ(get_next_prescale(), 1);
 }
 
+TEST_F(MenuControllerTest, inherit_prescale_after_apply_of_a_menu_configured_before_the_run) {
+  activate_manager("old");
+  start_run();
+  configure_menu("configured");
+  commit_records(MenuController::Records{RunStateChange{1, RunState::kStopped}});
+  start_run();
+  ASSERT_EQ(apply_table(), "");
+  set_prescales("all=3");
+  EXPECT_EQ(get_next_prescale(), 3);
+  EXPECT_EQ(ledger_.menus.get_latest_menu().code.parameters, "configured");
+}
+
+TEST_F(MenuControllerTest, refuse_library_that_lacks_a_declared_path) {
+  MenuRequest table = create_request("old");
+  table.paths = {{"all", 5, {"physics"}}};
+  activate_manager(table);
+  take_run();
+  for (const bool is_configured : {false, true}) {
+    if (is_configured) set_menu({.kind = Command::kConfigure, .menu = table});
+    path_names_ = {"renamed"};
+    EXPECT_THAT(apply_table(), testing::HasSubstr("\"all\" is not a path"));
+    path_names_ = {"all"};
+    ASSERT_EQ(apply_table(), "");
+    EXPECT_EQ(encode(ledger_.menus.get_latest_menu().paths), encode(table.paths));
+  }
+}
+
+TEST_F(MenuControllerTest, keep_prescale_of_a_path_through_a_library_without_it) {
+  const auto apply_library = [&](const std::string& path_name) {
+    path_names_ = {path_name};
+    EXPECT_EQ(apply_table(), "");
+    ledger_ = decode_checkpoint(encode_checkpoint(ledger_)).value();
+    return get_next_prescale();
+  };
+  activate_manager("old");
+  set_prescales("all=0");
+  EXPECT_EQ(apply_library("renamed"), 1);
+  take_run();
+  EXPECT_EQ(apply_library("all"), 0);
+  start_run();
+  EXPECT_EQ(apply_library("renamed"), 1);
+  set_prescales("all=7");
+  commit_records(MenuController::Records{PrescaleChange{2, 1, {{0, 7}}}});
+  EXPECT_EQ(apply_library("all"), 7);
+  EXPECT_TRUE(ledger_.menus.origin.absent_paths.value.empty());
+}
+
+TEST_F(MenuControllerTest, notice_equal_edits_of_the_library_and_of_a_file) {
+  const MenuRequest first{.code = {"/v1/libdijet.so"}, .files = {"/v1/tagger.onnx"}};
+  const MenuRequest second{.code = {"/v2/libdijet.so"}, .files = {"/v2/tagger.onnx"}};
+  ASSERT_EQ(compute_released_hash(first), compute_released_hash(second));
+  activate_manager(first);
+  commit_records(
+      MenuController::Records{MenuRecord{
+          0, {false, compute_released_hash(first)}, resolve_menu(first, describe_plugin(0))}},
+      6);
+  for (int run = 0; run < 2; ++run) {  // The first run replaces the hash of version 6.
+    activate_manager(second);
+    EXPECT_TRUE(get_report().ignores_cluster_file);
+    activate_manager(first);
+    EXPECT_FALSE(get_report().ignores_cluster_file);
+    take_run();
+  }
+}
+
+TEST_F(MenuControllerTest, follow_link_whose_target_version_6_has_recorded) {
+  const MenuRequest target = create_request("/menu/selection.so.1");
+  const MenuRequest link = create_request("/menu/selection.so");
+  Menu menu = resolve_menu(target, describe_plugin(0));
+  menu.paths[0].prescale = 2;
+  activate_manager(link, target.code.library);
+  commit_records(
+      MenuController::Records{MenuRecord{0, {false, compute_released_hash(target)}, menu}}, 6);
+  EXPECT_FALSE(get_report().ignores_cluster_file);
+  take_run();
+  activate_manager(link, "/menu/selection.so.2");
+  EXPECT_FALSE(get_report().ignores_cluster_file);
+  EXPECT_EQ(get_report().next_library, link.code.library);
+  ASSERT_EQ(apply_table(), "");
+  EXPECT_EQ(ledger_.menus.get_latest_menu().code.library, link.code.library);
+  EXPECT_EQ(get_next_prescale(), 2);
+}
+
 TEST_F(MenuControllerTest, inherit_prescale_that_a_manager_with_a_stale_file_has_set) {
   activate_manager("current");
   start_run();
@@ -232,7 +346,7 @@ TEST_F(MenuControllerTest, inherit_prescale_that_a_manager_with_a_stale_file_has
 TEST_F(MenuControllerTest, notice_an_edit_of_the_directory_during_an_upgrade) {
   const MenuRequest file = create_request("v1/selection.so");
   // Before version 6, the origin's hash lacks the directory.
-  const uint64_t hash = file.compute_settings_hash() ^ compute_crc64(view_text(file.code.library));
+  const uint64_t hash = compute_released_hash(file) ^ compute_crc64(view_text(file.code.library));
   const Menu menu = resolve_menu(file, describe_plugin(0));
   const auto expect_only_edit_is_reported = [&] {
     activate_manager("v2/selection.so");
@@ -248,14 +362,14 @@ TEST_F(MenuControllerTest, notice_an_edit_of_the_directory_during_an_upgrade) {
   commit_records(
       MenuController::Records{
           MenuRecord{0, {true, hash}, resolve_menu(create_request("other"), describe_plugin(0))},
-          MenuGeneration{0, 1, {{{Role::kManager, 0}, file.compute_settings_hash()}}}},
+          MenuGeneration{0, 1, {{{Role::kManager, 0}, compute_released_hash(file)}}}},
       5);
   expect_only_edit_is_reported();
 }
 
 TEST_F(MenuControllerTest, keep_another_library_that_ledger_version_4_has_configured) {
   const MenuRequest file = create_request("site/selection.so");
-  const uint64_t hash = file.compute_settings_hash() ^ compute_crc64(view_text(file.code.library));
+  const uint64_t hash = compute_released_hash(file) ^ compute_crc64(view_text(file.code.library));
   const Menu menu = resolve_menu(create_request("home/test.so"), describe_plugin(0));
   activate_manager(file.code.library);
   commit_records(MenuController::Records{MenuRecord{0, {true, hash}, menu}}, 4);

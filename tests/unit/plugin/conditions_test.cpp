@@ -146,5 +146,23 @@ TEST(ConditionsDetectionTest, detect_member_that_returns_no_version) {
   EXPECT_TRUE(detail::kLoadsConditions<Selection>);
 }
 
+TEST(ConditionsDetectionTest, detect_members_that_cannot_be_called) {
+  class PrivateMembers {
+    [[maybe_unused]] std::string load_conditions(uint32_t /*run*/, uint32_t /*luminosity_block*/) {
+      return {};
+    }
+    [[maybe_unused]] void end_run(uint32_t /*run*/) {}
+  };
+  struct OtherParameters {
+    std::string load_conditions(uint32_t /*luminosity_block*/) { return {}; }
+  };
+  struct Derived : private OtherParameters {};
+  EXPECT_TRUE(detail::kLoadsConditions<PrivateMembers>);
+  EXPECT_TRUE(detail::kEndsRuns<PrivateMembers>);
+  EXPECT_FALSE(detail::kEndsBlocks<PrivateMembers>);
+  EXPECT_TRUE(detail::kLoadsConditions<OtherParameters>);
+  EXPECT_TRUE(detail::kLoadsConditions<Derived>);
+}
+
 }  // namespace
 }  // namespace talvik

@@ -353,6 +353,19 @@ TEST_F(WorkerPoolTest, end_the_only_process_before_the_next_starts_unless_a_run_
   EXPECT_NE(kill(old_process, 0), 0);
 }
 
+TEST_F(WorkerPoolTest, refuse_a_candidate_beside_the_exclusive_worker_of_a_run) {
+  config_.selection.worker_threads = config_.selection.slots;
+  config_.selection.spare_workers = 0;
+  config_.selection.exclusive = true;
+  wait_for_start();
+  const RequestedSelection candidate{.code = code_, .generation = 1, .is_candidate = true};
+  pool_->set_selections({.selections = {{code_}, candidate}, .is_run_open = true});
+  const SelectionState state = pool_->get_status().get_state(candidate.compute_id());
+  EXPECT_EQ(state.phase, SelectionState::kFailed);
+  EXPECT_THAT(state.error, testing::HasSubstr("only between runs"));
+  EXPECT_EQ(get_state().phase, SelectionState::kReady);
+}
+
 TEST_F(WorkerPoolTest, abandon_events_and_restart_after_the_parent_of_the_workers_dies) {
   submit_job({Script::kWaitForGate});
   wait_until([&] { return !read_attempts(0).empty(); });

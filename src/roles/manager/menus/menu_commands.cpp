@@ -30,13 +30,14 @@ std::string add_selection_description(const std::string& plugins, const Menu& me
   return document.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-/// Ignores those of `changes` that name no path of `menu`.
-Menu change_prescales(Menu menu, std::span<const MenuPath> changes) {
-  for (MenuPath& path : menu.paths) {
-    const auto change = std::ranges::find(changes, path.name, &MenuPath::name);
-    if (change != changes.end()) path.prescale = change->prescale;
-  }
-  return menu;
+MenuController::Translation create_menu_records(MenuRecord record,
+                                                std::span<const MenuPath> prescales,
+                                                uint64_t generation) {
+  set_prescales(record, prescales);
+  size_t size = encode(record.menu).size();
+  for (const MenuPath& path : record.origin.absent_paths.value) size += encode(path).size();
+  if (const auto error = check_menu_size(size)) return *error;
+  return MenuController::Records{std::move(record), MenuGeneration{0, generation}};
 }
 
 }  // namespace
@@ -53,6 +54,18 @@ bool MenuController::keeps_settings(const Command& command) const {
   return command.kind == Command::kApply && has_recorded_menu() && !has_unapplied_edit();
 }
 
+std::optional<MenuRequest> MenuController::create_candidate_request(const Command& command) const {
+  if (command.kind == Command::kConfigure) return command.menu;
+  if (!keeps_settings(command) || !get_next_origin().is_configured) {
+    if (command.menu.compute_settings_hash() != get_file_hash()) return std::nullopt;
+    return command.menu;
+  }
+  MenuRequest request = create_menu_request(latest_menu_);
+  if (request.code.library != command.menu.code.library) return std::nullopt;
+  request.code.digest = command.menu.code.digest;
+  return request;
+}
+
 // Commands take turns, because files may have changed between two with the same menu.
 bool MenuController::prepare_candidate(const Command& command) {
   // It might exceed the frame limit, so translate_configure refuses it before any filter gets it.
@@ -64,8 +77,8 @@ bool MenuController::prepare_candidate(const Command& command) {
     clear_candidate();
   }
   if (!candidate_request_) {
-    candidate_request_ = keeps_settings(command) ? create_menu_request(latest_menu_) : command.menu;
-    candidate_request_->code.digest = command.menu.code.digest;
+    candidate_request_ = create_candidate_request(command);
+    if (!candidate_request_) return true;
     candidate_generation_ = generation;
     is_stale_ = true;
   }
@@ -107,28 +120,18 @@ MenuController::Translation MenuController::translate_start(RunStart start) cons
 
 MenuController::Translation MenuController::translate_configure(const Command& command) const {
   if (const auto error = check_menu_size(encode(command.menu).size())) return *error;
+  const std::optional<MenuRequest> request = create_candidate_request(command);
+  if (!request || !candidate_request_ || encode(*request) != encode(*candidate_request_))
+    return kConcurrentChangeError;
   if (!candidate_.menu || !candidate_.describe_failure().empty())
     return candidate_.describe_missing_menu();
-  MenuRecord record{0, {command.kind == Command::kConfigure, get_file_hash()}, *candidate_.menu};
-  MenuRequest expected = command.menu;
   if (keeps_settings(command)) {
-    expected = create_menu_request(latest_menu_);
-    expected.code.library = command.menu.code.library;
-    expected.code.digest = command.menu.code.digest;
-    const SelectionDescription selection = describe_selection(record.menu);
-    record.origin = get_next_origin();
-    try {
-      record.menu = resolve_menu(create_menu_request(latest_menu_, selection), selection);
-    } catch (const InputError& error) {
-      return error.what();
-    }
-    record.menu.code = expected.code;
-  } else if (command.kind == Command::kApply &&
-             expected.compute_settings_hash() != get_file_hash()) {
-    return kConcurrentChangeError;
+    return create_menu_records({0, get_next_origin(), *candidate_.menu}, latest_menu_.paths,
+                               candidate_generation_);
   }
-  if (encode(expected) != encode(candidate_request_.value())) return kConcurrentChangeError;
-  return Records{record, MenuGeneration{0, candidate_generation_}};
+  MenuOrigin origin{command.kind == Command::kConfigure, get_file_hash()};
+  if (origin.is_configured && ledger_.is_run_open()) origin.configured_run.value = ledger_.run;
+  return create_menu_records({0, origin, *candidate_.menu}, {}, candidate_generation_);
 }
 
 MenuController::Translation MenuController::translate_prescale(const Command& command) const {
@@ -145,21 +148,21 @@ MenuController::Translation MenuController::translate_prescale(const Command& co
   } catch (const InputError& error) {
     return error.what();
   }
-  if (!ledger_.is_run_open()) {
-    return Records{MenuRecord{0, get_next_origin(), change_prescales(menus.menu, paths)},
-                   MenuGeneration{0, next_selection_.generation}};
-  }
+  if (!ledger_.is_run_open())
+    return create_menu_records({0, get_next_origin(), menus.menu}, paths,
+                               next_selection_.generation);
   if (menus.changes.size() >= kMaxPendingChanges) {
     return fmt::format("{} changes wait for their luminosity block; one command can set many paths",
                        menus.changes.size());
   }
-  Records records{change};
+  if (!ledger_.menus.next_menu || ledger_.menus.origin.configured_run.value == ledger_.run)
+    return Records{change};
   // An `apply` during the run has replaced the menu that would inherit `change`.
-  if (ledger_.menus.next_menu && !ledger_.menus.origin.is_configured) {
-    records.emplace_back(
-        MenuRecord{0, ledger_.menus.origin, change_prescales(*ledger_.menus.next_menu, paths)});
-  }
-  return records;
+  Translation translation = create_menu_records({0, get_next_origin(), *ledger_.menus.next_menu},
+                                                paths, next_selection_.generation);
+  if (auto* records = std::get_if<Records>(&translation))
+    records->emplace(records->begin(), change);
+  return translation;
 }
 
 }  // namespace talvik

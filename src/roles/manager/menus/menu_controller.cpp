@@ -68,11 +68,10 @@ void MenuController::update(Time now) {
 
 MenuOrigin MenuController::get_next_origin() const {
   if (!has_recorded_menu()) return {false, seed_hash_};
-  const MenuOrigin& origin = ledger_.menus.origin;
-  return is_released_origin(origin, latest_menu_.code.library, settings_.menu.code.library,
-                            seed_hash_)
-             ? MenuOrigin{true, seed_hash_}
-             : origin;
+  MenuOrigin origin = ledger_.menus.origin;
+  if (is_released_origin(origin, latest_menu_.code.library, settings_.selection_table))
+    origin.settings_hash = get_file_hash();
+  return origin;
 }
 
 // Ledger version 5 has only build ids. The next run takes the checksums of those builds.
@@ -193,6 +192,9 @@ void MenuController::fill_cluster_status(ClusterStatus& status) const {
                  .next_library = next_menu.code.library,
                  .next_sha256 = format_sha256(next_menu.code),
                  .next_files = parse_selection_version(next_menu.version).dependencies};
+  // An earlier release has recorded the target of a symbolic link.
+  if (!status.menu.is_configured && !status.menu.ignores_cluster_file)
+    status.menu.next_library = settings_.selection_table.library;
   if (has_recorded_menu() && !status.menu.next_run_error.empty())
     status.menu.next_run_error += "; `talvik ctl apply` takes the files as they are now";
   std::erase_if(status.menu.next_files, [](auto& name) { return !name.starts_with('/'); });

@@ -63,7 +63,7 @@ class MenuController {
     return ledger_.is_run_open() && !ledger_.menus.run_menu.menu.paths.empty();
   }
   bool has_recorded_menu() const { return !latest_menu_.paths.empty(); }
-  uint64_t get_file_hash() const { return settings_.reloaded_selection_hash.value_or(seed_hash_); }
+  uint64_t get_file_hash() const { return settings_.selection_table.hash; }
   MenuOrigin get_next_origin() const;
   bool has_unapplied_edit() const { return get_file_hash() != get_next_origin().settings_hash; }
   void read_ledger();
@@ -77,6 +77,8 @@ class MenuController {
   bool has_filter_reports() const;
   bool is_awaiting_menu(const Preparation& preparation) const;
   bool keeps_settings(const Command& command) const;
+  // Returns `std::nullopt` if the menu or the cluster file has changed since `command` was made.
+  std::optional<MenuRequest> create_candidate_request(const Command& command) const;
 
   const ManagerSettings& settings_;
   uint64_t seed_hash_;  // Of `settings_.menu`.
