@@ -303,7 +303,8 @@ Duration TaskScheduler::get_timeout(const Event& event) const {
   return timeout_ + initialization_.get_extra_time(event.slot);
 }
 
-std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
+std::vector<SlotIndex> TaskScheduler::charge_running_time(
+    Duration interval, const std::function<bool(SlotIndex)>& is_exiting) {
   find_claimed_tasks();
   std::vector<SlotIndex> slots;
   for (Event& event : claimed_) {
@@ -316,10 +317,15 @@ std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
       event.running_time.reset();
     // The task may have started just now, so its first interval does not count.
     event.running_time = event.running_time ? *event.running_time + interval : 0ns;
-    event.is_timed_out |= event.running_time >= get_timeout(event);
-    if (event.is_timed_out) slots.push_back(event.slot);
+    if (!event.is_timed_out && event.running_time < get_timeout(event)) continue;
+    event.is_timed_out = event.is_timed_out || !is_exiting(event.slot);
+    slots.push_back(event.slot);
   }
   return slots;
+}
+
+bool TaskScheduler::has_charged_event() const {
+  return std::ranges::any_of(claimed_, [](const Event& event) { return event.running_time > 0ns; });
 }
 
 size_t TaskScheduler::count_started_events(std::span<const Event> events) const {

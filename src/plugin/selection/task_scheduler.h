@@ -59,8 +59,11 @@ class TaskScheduler {
   /// the others already claim events as fast as the queue allows.
   void wake_further_workers();
   /// Charges `interval` to each task that has been running since the previous call. Returns the
-  /// slots whose task exceeds the timeout.
-  [[nodiscard]] std::vector<SlotIndex> charge_running_time(Duration interval);
+  /// slots whose task exceeds the timeout. That is not the event's fault if `is_exiting(slot)`.
+  [[nodiscard]] std::vector<SlotIndex> charge_running_time(
+      Duration interval, const std::function<bool(SlotIndex)>& is_exiting);
+  /// True if an event has been running during a whole interval.
+  bool has_charged_event() const;
   /// Fails or requeues the tasks of a worker that has ended. An event that crashed it for the first
   /// time is requeued only if `retries_crash`.
   void recover_tasks(SlotRange slots, const WorkerExit& exit, bool retries_crash);

@@ -92,7 +92,15 @@ void WorkerGroup::check_workers(Duration interval) {
     reset_slots();
   }
   restart_if_mismatched(interval);
-  std::vector<SlotIndex> timed_out_slots = scheduler_->charge_running_time(interval);
+  std::map<const Process*, bool> exit_states;  // An asynchronous worker has thousands of events.
+  const auto is_exiting = [&](SlotIndex slot) {
+    const auto process = std::ranges::find_if(
+        processes_, [slot](const Process& other) { return other.slots.contains(slot); });
+    if (process == processes_.end()) return false;
+    if (!exit_states.contains(&*process)) exit_states[&*process] = process->is_exiting();
+    return exit_states[&*process];
+  };
+  std::vector<SlotIndex> timed_out_slots = scheduler_->charge_running_time(interval, is_exiting);
   for (auto& [slot, fork] : pending_forks_) {
     if ((fork.start_time += interval) <= settings_.create_timeout) continue;
     fork.error = describe_start_timeout("reinitialize_after_fork");

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "plugin/selection/pause_meter.h"
 #include "plugin/selection/worker_group.h"
 
 namespace talvik {
@@ -14,6 +15,12 @@ namespace {
 /// them after half of it, so a busy one is never woken for that.
 Duration get_check_interval(Duration timeout) {
   return std::clamp<Duration>(timeout / 8, 1ms, 100ms);
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 class WorkerPool final : public SelectionPool {
@@ -144,13 +151,19 @@ class WorkerPool final : public SelectionPool {
       group.get_scheduler().collect_verdicts();
       if (is_poll_due) group.get_scheduler().wake_further_workers();
     }
+    if (now >= pauses_.get_deadline()) pauses_.add_sample(now, read_thread_cpu_time());
     if (is_check_due(now)) {
-      // A late check counts as one interval, so the time for which the whole node was paused is not
-      // charged to an event.
-      const Duration interval = check_interval_ - std::max(check_time_ - now, 0ns);
+      // The time for which the whole node was paused is not charged to an event. A late check
+      // counts as one interval at most, and shorter pauses are measured while an event is slow.
+      const Duration interval = std::clamp<Duration>(
+          check_interval_ + (now - check_time_) - pauses_.take_paused_time(), 0ns, check_interval_);
       check_time_ = kNever;
       for (auto& [id, group] : groups_) group.check_workers(interval);
       update_status();
+      if (std::ranges::any_of(groups_, [](auto& entry) {
+            return entry.second.get_scheduler().has_charged_event();
+          }))
+        pauses_.add_sample(now, read_thread_cpu_time());
     }
     results_.deliver_results(now);
     update_deadline();
@@ -186,7 +199,8 @@ class WorkerPool final : public SelectionPool {
   }
 
   Time get_deadline() const {
-    return results_.is_empty() ? std::min(check_time_, poll_time_) : Time{};
+    return results_.is_empty() ? std::min({check_time_, poll_time_, pauses_.get_deadline()})
+                               : Time{};
   }
 
   bool is_check_due(Time now) const { return now >= check_time_ - check_interval_ / 2; }
@@ -206,6 +220,7 @@ class WorkerPool final : public SelectionPool {
   Duration check_interval_;
   Time check_time_ = kNever;
   Time poll_time_ = kNever;
+  PauseMeter pauses_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "plugin/plugin_library.h"
 
@@ -114,6 +115,20 @@ WorkerProcess::Condition WorkerProcess::get_condition() const {
   }
   if (status.si_pid == 0) return Condition::kRunning;
   return status.si_code == CLD_STOPPED ? Condition::kStopped : Condition::kExited;
+}
+
+// The status has no lines on memory once the main thread has left its address space.
+bool WorkerProcess::is_exiting() const {
+  std::ifstream status(fmt::format("/proc/{}/status", process_id_));
+  bool has_memory = !status;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("CoreDumping:") && line.ends_with('1')) return true;
+    if (line.starts_with("ShdPnd:") &&
+        (std::stoull(line.substr(line.size() - 4), nullptr, 16) >> (SIGKILL - 1) & 1) != 0)
+      return true;
+    has_memory |= line.starts_with("VmSize:");
+  }
+  return !has_memory;
 }
 
 void WorkerProcess::kill_process() const {

@@ -39,6 +39,9 @@ class WorkerProcess {
   /// after `timeout`.
   StartReport wait_for_report(const std::filesystem::path& path, Duration timeout);
   Condition get_condition() const;
+  /// True from a fatal signal or a call of `_exit` on. A core dump, or the release of much memory,
+  /// delays Condition::kExited by seconds.
+  bool is_exiting() const;
   /// Sends SIGKILL without waiting.
   void kill_process() const;
   /// Closes the socket, upon which a parent of forked workers ends them. Waits up to `timeout`.

@@ -77,11 +77,13 @@ std::optional<uint64_t> compute_segment_checksum(const dl_phdr_info& library, in
   return checksum;
 }
 
-/// Returns a number that changes with the modification time, or nothing if the file is gone.
+/// Returns a number that changes with the modification time, or nothing if the file is gone. It
+/// covers the size, because a truncation discards the pages before it sets the time.
 std::optional<uint64_t> read_modification_stamp(int descriptor) {
   struct stat status {};
   if (fstat(descriptor, &status) != 0) return std::nullopt;
-  return combine_seeds(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  return combine_seeds(combine_seeds(status.st_size, status.st_mtim.tv_sec),
+                       status.st_mtim.tv_nsec);
 }
 
 /// Makes each write to `file` either precede this call's return or set another modification time,
@@ -233,17 +235,28 @@ bool LoadedLibraries::Dependency::has_other_contents() const {
   return false;
 }
 
-bool LoadedLibraries::is_overwritten() const {
-  const auto is_file_changed = [](const SelectionFile& file) {
+bool LoadedLibraries::has_changed_selection_file() const {
+  return std::ranges::any_of(selection_files_, [](const SelectionFile& file) {
     return read_change_stamp(file.path) != file.stamp;
-  };
+  });
+}
+
+bool LoadedLibraries::has_new_stamp() const {
+  return has_changed_selection_file() ||
+         std::ranges::any_of(dependencies_, [](const Dependency& dependency) {
+           const std::optional<uint64_t> stamp = read_modification_stamp(dependency.file.get());
+           return stamp && stamp != dependency.verified_stamp;
+         });
+}
+
+bool LoadedLibraries::is_overwritten() const {
   const auto is_library_changed = [](const Dependency& dependency) {
     return dependency.has_other_contents() ||
            (dependency.canary != nullptr && *dependency.canary != 0) ||
            !std::ranges::equal(dependency.mapped_build_id, dependency.build_id);
   };
-  return std::ranges::any_of(selection_files_, is_file_changed) ||
-         std::ranges::any_of(dependencies_, is_library_changed) || memory_files_.is_overwritten();
+  return has_changed_selection_file() || std::ranges::any_of(dependencies_, is_library_changed) ||
+         memory_files_.is_overwritten();
 }
 
 }  // namespace talvik

@@ -35,6 +35,9 @@ class LoadedLibraries {
   /// data, or if a selection file was written or replaced. It calls stat on each file, and raises
   /// SIGBUS while that of a library is empty. It is thread-safe.
   bool is_overwritten() const;
+  /// True if a file may have been written since is_overwritten last returned false. It is
+  /// async-signal-safe.
+  bool has_new_stamp() const;
 
  private:
   struct Dependency {
@@ -47,6 +50,8 @@ class LoadedLibraries {
 
     bool has_other_contents() const;
   };
+
+  bool has_changed_selection_file() const;
 
   struct SelectionFile {
     std::string path;

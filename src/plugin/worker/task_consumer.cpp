@@ -21,16 +21,20 @@ struct CurrentTask {
 
 thread_local CurrentTask current_task;
 const WriteProtection* queue_protection = nullptr;
-pid_t worker_process_id = 0;  // A child of the selection inherits the handler and the queue.
+pid_t worker_process_id = 0;  // 0 without concurrency. A child of the selection has another.
+const LoadedLibraries* loaded_libraries = nullptr;
 
 // Tells the filter which of the process's tasks crashed. After a crash that bypasses this handler,
 // such as a stack overflow, further attempts show that.
 void handle_crash(int signal_number) {
-  queue_protection->allow_writes_in_handler();
-  if (const auto [task, input_checksum] = current_task;
-      task != nullptr && getpid() == worker_process_id && task->input_checksum == input_checksum &&
-      task->state != TaskState::kDone) {
-    task->state = TaskState::kCrashed;
+  const auto [task, input_checksum] = current_task;
+  // A write in place destroys the mapped code and data. The filter takes SIGKILL for an
+  // interruption, and selects the event again.
+  if (loaded_libraries->has_new_stamp()) raise(SIGKILL);
+  if (task != nullptr && getpid() == worker_process_id) {
+    queue_protection->allow_writes_in_handler();
+    if (task->input_checksum == input_checksum && task->state != TaskState::kDone)
+      task->state = TaskState::kCrashed;
   }
   raise(signal_number);
 }
@@ -56,18 +60,20 @@ TaskConsumer::TaskConsumer(const LoadedLibraries& libraries)
       event_memory_(FileDescriptor(kEventMemoryDescriptor), SharedMemory::Access::kReadOnly),
       queue_(*reinterpret_cast<TaskQueue*>(queue_memory_.get_bytes().data())),
       libraries_(libraries),
-      protection_(queue_memory_.get_bytes()) {}
-
-void TaskConsumer::enable_concurrency() {
-  protection_.enable_concurrency();
-  queue_protection = &protection_;
-  worker_process_id = getpid();
+      protection_(queue_memory_.get_bytes()) {
+  loaded_libraries = &libraries_;
   struct sigaction action {};
   action.sa_handler = handle_crash;
   action.sa_flags = SA_RESETHAND;
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT}) {
     sigaction(signal_number, &action, nullptr);
   }
+}
+
+void TaskConsumer::enable_concurrency() {
+  protection_.enable_concurrency();
+  queue_protection = &protection_;
+  worker_process_id = getpid();
 }
 
 // A forked process inherits no page table entries for shared or file pages. All workers of a farm

@@ -21,7 +21,7 @@ struct ClaimedTask {
 /// The worker's side of the TaskQueue. Thread-safe.
 class TaskConsumer {
  public:
-  /// Maps the inherited memory. `libraries` must outlive it.
+  /// Maps the inherited memory, and installs a crash handler. `libraries` must outlive it.
   explicit TaskConsumer(const LoadedLibraries& libraries);
 
   /// Call it before `create` if the process will have several events at a time.

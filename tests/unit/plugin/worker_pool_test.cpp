@@ -139,6 +139,26 @@ TEST_P(SignalledWorkerTest, replace_worker_without_failing_an_event) {
 
 INSTANTIATE_TEST_SUITE_P(, SignalledWorkerTest, testing::Values(SIGKILL, SIGSTOP, SIGABRT));
 
+TEST_F(WorkerPoolTest, select_event_again_after_a_crash_that_follows_a_write_to_its_file) {
+  config_.selection.slots = 1;
+  config_.selection.worker_start = WorkerStart::kSpawn;
+  config_.selection.spare_workers = 0;
+  const std::filesystem::path input = directory_ / "input";
+  std::ofstream(input).put('1');
+  start_pool();
+  pool_->set_selections({});  // The id of a selection does not cover its files.
+  pool_->set_selections({.selections = {{.code = code_, .files = {input}}}});
+  wait_for_start();
+  submit_job({Script::kWaitForGate});
+  wait_until([&] { return !read_attempts(0).empty(); });
+  std::ofstream(input).put('1');
+  kill(read_attempts(0)[0], SIGBUS);
+  wait_for_verdicts([&] {
+    if (read_attempts(0).size() > 1) open_gate();
+  });
+  expect_errors_only_for({});
+}
+
 TEST_F(WorkerPoolTest, end_worker_with_the_thread_that_owns_the_pool) {
   std::thread([&] {
     submit_job({Script::kReturn});
