@@ -41,8 +41,8 @@ bool extend_keys(toml::node& node, const std::string& suffix) {
 std::string format_toml(toml::table document) {
   std::string text = run_formatter(document);
   std::string suffix = "<>";
-  while (text.find(suffix) != std::string::npos)
-    suffix = fmt::format("<{}>", std::hash<std::string>()(text + suffix));
+  for (size_t number = std::hash<std::string>()(text); text.find(suffix) != std::string::npos;)
+    suffix = fmt::format("<{}>", ++number);
   if (!extend_keys(document, suffix)) return text;
   text = run_formatter(document);
   std::string result;
