@@ -29,9 +29,7 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - `status.triggered` lags while a new manager adopts assignments, which with a stalled trigger disk may give `not_triggered` for a fired event. [outcomes]
 
 **Selection**
-- `make_selection_plugin_v2` ignores a private `load_conditions`, or one with other parameters, without an error. [edits]
 - A readout that restarts with another version of its plug-in leaves no record of that version. [exports]
-- Seen: `inf` in `[selection.parameters]` reaches the plug-in as the string `"Infinity"`. [exports]
 - Seen: `replay --set selection.plugin=X` on a run of the built-in selection passes the built-in parameters to X. [domains]
 - Seen: `replay` of a destination whose streams are all reduced exits with 0 after 0 events. [connectors]
 
