@@ -1,8 +1,12 @@
 """Describes the cluster of a failed test in a few lines, because CI keeps only the output."""
 
+import contextlib
 import json
 import re
+from pathlib import Path
 
+# No pattern enters the disk of a node, which a test may have damaged or blocked.
+LOG_PATTERNS = ("*.log", "data*/logs/*.log", "host*/logs/*.log")
 LOG_LINE_COUNT = 30
 LINE_LENGTH = 220
 TIMESTAMP = re.compile(r"\[?\d{4}-\d\d-\d\d[T ]([\d:.]+)Z?\]?")
@@ -19,9 +23,10 @@ def describe_status(status):
 
 
 def read_last_lines(path):
-    with path.open("rb") as file:
+    with contextlib.suppress(OSError), path.open("rb") as file:
         file.seek(max(0, path.stat().st_size - LOG_LINE_COUNT * LINE_LENGTH))
         return file.read().decode(errors="replace").splitlines()
+    return []
 
 
 def merge_logs(paths):
@@ -37,9 +42,10 @@ def merge_logs(paths):
 
 
 def describe_cluster(cluster):
-    paths = [path for pattern in ("*.log", "**/logs/*.log")
-             for path in cluster.directory.glob(pattern) if path.is_file()]
+    paths = []
+    for pattern in LOG_PATTERNS:
+        with contextlib.suppress(OSError):
+            paths += filter(Path.is_file, cluster.directory.glob(pattern))
     lines = describe_status(cluster.last_status) if cluster.last_status else []
-    if cluster.output_path.exists():
-        lines += [f"output: {line}" for line in read_last_lines(cluster.output_path)[-5:]]
+    lines += [f"output: {line}" for line in read_last_lines(cluster.output_path)[-5:]]
     return "\n".join(line[:LINE_LENGTH] for line in lines + merge_logs(sorted(paths)))

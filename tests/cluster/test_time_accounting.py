@@ -34,6 +34,7 @@ def test_charge_wait_after_cold_start_to_hung_storage_node(cluster):
     assert sum_dead_time(status, "manager:") < 1 < sum_dead_time(status, "storage:0")
 
 
+@pytest.mark.needs_idle_host
 def test_name_filter_that_holds_a_slow_event(cluster):
     cluster.start_run({"trigger.duration": "2h", "selection.hang_events": [100],
                        "selection.timeout": "1h", "selection.slots": 4})
