@@ -1,6 +1,7 @@
 #include "offline/audit/transfer_audit.h"
 
 #include "offline/reader/events/raw_fragment_reader.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "offline/reader/outcomes/kept_outcome_stream.h"
 
 namespace talvik {
@@ -218,6 +219,7 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
             "run={} luminosity_block={} was transferred without {} lost events", number, block,
             verified.lost_count);
       }
+      verify_histogram_file(directory->get_path(), block);
     } catch (const std::runtime_error& error) {
       findings.errors.add_error("{}", error.what());
     }

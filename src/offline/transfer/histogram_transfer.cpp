@@ -5,6 +5,7 @@
 #include "offline/reader/histograms/histogram_reader.h"
 #include "offline/reader/local_files.h"
 #include "offline/transfer/destination_files.h"
+#include "offline/transfer/loss_confirmation.h"
 
 namespace talvik {
 namespace {
@@ -18,18 +19,20 @@ uint64_t count_covered_events(const std::filesystem::path& path) {
   return file ? file->header.coverage.get_total() : 0;
 }
 
-void transfer_file(HistogramCopies& copies, RunNumber run, uint32_t block,
-                   const ClaimedDirectory& directory) {
+/// Returns the number of events that the file of `directory` covers now.
+uint64_t transfer_file(HistogramCopies& copies, RunNumber run, uint32_t block,
+                       const ClaimedDirectory& directory) {
   const std::filesystem::path path =
       directory.get_path() / kHistogramDirectory / format_histogram_file_name(block);
   const uint64_t present_count = count_covered_events(path);
-  if (copies.count_covered_events(block) <= present_count) return;
+  if (copies.count_covered_events(block) <= present_count) return present_count;
   const HistogramSet set = copies.sum_blocks({block, block + uint64_t{1}}, kAllHistograms);
-  if (set.sums.coverage.get_total() <= present_count) return;
+  if (set.sums.coverage.get_total() <= present_count) return present_count;
   const Bytes contents = encode_histogram_file(run, block, set.layout, set.sums);
   directory.check_claim();
   PartialDirectory(directory, get_partial_block_name(block))
       .publish_text(path, {reinterpret_cast<const char*>(contents.data()), contents.size()});
+  return set.sums.coverage.get_total();
 }
 
 }  // namespace
@@ -50,6 +53,33 @@ void transfer_histograms(const Dataset& source, RunNumber run,
   for (const TriggerInterval& block : blocks) {
     for (const ClaimedDirectory& directory : directories)
       transfer_file(copies, run, block.luminosity_block, directory);
+  }
+}
+
+void transfer_final_histograms(const Dataset& source, RunNumber run,
+                               std::span<const TriggerInterval> blocks,
+                               const std::vector<ClaimedDirectory>& directories,
+                               const TransferOptions& options) {
+  HistogramCopies copies(source.list_archives(), run, {0, blocks.size()});
+  bool is_complete = true;
+  for (const TriggerInterval& block : blocks) {
+    for (const ClaimedDirectory& directory : directories) {
+      is_complete &= transfer_file(copies, run, block.luminosity_block, directory) >=
+                     block.end_event - block.first_event;
+    }
+  }
+  if (is_complete) return;
+  for (const uint16_t node : list_storage_nodes(source, options)) {
+    const NodeId id{Role::kStorage, node};
+    if (options.given_up.contains(format_node_id(id)) || options.retired_nodes.contains(id))
+      continue;
+    const auto entry = source.storage_nodes.find(node);
+    const bool is_known = entry != source.storage_nodes.end();
+    const auto error = copies.get_errors().find(std::distance(source.storage_nodes.begin(), entry));
+    if (is_known && error == copies.get_errors().end()) continue;
+    throw std::runtime_error(fmt::format(
+        "run={} may have histograms on storage:{}: {}", run, node,
+        describe_silent_node(node, is_known ? error->second : "it is not in the cluster file")));
   }
 }
 

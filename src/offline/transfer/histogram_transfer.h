@@ -12,4 +12,11 @@ void transfer_histograms(const Dataset& source, RunNumber run,
                          std::span<const TriggerInterval> blocks,
                          const std::vector<ClaimedDirectory>& directories, Duration timeout);
 
+/// Likewise for all `blocks` of a run whose files the cluster is about to delete. Throws
+/// std::runtime_error if a directory lacks sums, and a storage node that may have them fails.
+void transfer_final_histograms(const Dataset& source, RunNumber run,
+                               std::span<const TriggerInterval> blocks,
+                               const std::vector<ClaimedDirectory>& directories,
+                               const TransferOptions& options);
+
 }  // namespace talvik

@@ -5,6 +5,7 @@
 #include "offline/audit/transfer_audit.h"
 #include "offline/transfer/destination.h"
 #include "offline/transfer/destination_files.h"
+#include "offline/transfer/remote_destination.h"
 
 namespace talvik {
 
@@ -14,6 +15,8 @@ struct JobResult {
   std::vector<FileStamp> files;  ///< Those that were verified, at all destinations.
   bool lacks_blocks = false;     ///< The records' job has marked a destination as incomplete.
   bool is_recovered = false;     ///< The cluster has yielded all events despite a recorded loss.
+  std::vector<RemoteFile> remote_files;  ///< Those that were verified, on all servers.
+  std::vector<std::string> remote_gaps;  ///< See MirroredRecords::gap.
 };
 
 /// Makes each of `directories` hold the block, synced and verified from the disk. It writes only

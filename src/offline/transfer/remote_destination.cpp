@@ -9,7 +9,7 @@
 
 #include "base/checksum.h"
 #include "base/paths.h"
-#include "format/histogram_file.h"
+#include "offline/reader/histograms/histogram_reader.h"
 #include "plugin/plugin_library.h"
 
 namespace talvik {
@@ -70,6 +70,10 @@ bool has_same_run_id(const std::optional<std::string>& claim, const ClaimedDirec
 }
 
 }  // namespace
+
+bool RemoteFile::is_current() const {
+  return server->has_file(path) && server->query_adler32(path) == adler32;
+}
 
 bool is_remote_url(std::string_view text) {
   return text.starts_with("root://") || text.starts_with("roots://");
@@ -167,12 +171,13 @@ bool RemoteDestination::is_complete(const ClaimedDirectory& directory) const {
   return server_->has_file(get_remote_path(directory, directory.get_completion_path()));
 }
 
-void RemoteDestination::mirror_file(const ClaimedDirectory& directory, const fs::path& path,
-                                    std::optional<uint32_t> crc32c) const {
-  const std::string target = get_remote_path(directory, path);
+RemoteFile RemoteDestination::mirror_file(const fs::path& path, const std::string& target,
+                                          std::optional<uint32_t> crc32c) const {
   const bool exists = server_->has_file(target);
-  if (exists && server_->query_adler32(target) == ChunkReader(path, crc32c).compute_adler32())
-    return;
+  if (exists) {
+    const uint32_t adler32 = ChunkReader(path, crc32c).compute_adler32();
+    if (server_->query_adler32(target) == adler32) return {server_, target, adler32};
+  }
   const std::string suffix = fmt::format("{:016x}", draw_system_random());
   const std::string partial = target + ".partial-" + suffix;
   ChunkReader reader(path, crc32c);
@@ -191,43 +196,101 @@ void RemoteDestination::mirror_file(const ClaimedDirectory& directory, const fs:
   // Even a damaged file may hold the last copy of an event.
   if (exists) server_->rename_file(target, target + ".replaced-" + suffix);
   server_->rename_file(partial, target);
+  return {server_, target, reader.compute_adler32()};
 }
 
-void RemoteDestination::mirror_block(const ClaimedDirectory& directory, uint32_t block) const {
+std::vector<RemoteFile> RemoteDestination::mirror_block(const ClaimedDirectory& directory,
+                                                        uint32_t block) const {
   check_claim(directory);
+  const fs::path manifest_path = directory.get_manifest_path(block);
   const std::optional<LuminosityBlockManifest> manifest = directory.read_manifest(block);
-  if (!manifest)
-    throw std::runtime_error(directory.get_manifest_path(block).string() + " has disappeared");
+  if (!manifest) throw std::runtime_error(manifest_path.string() + " has disappeared");
+  std::vector<RemoteFile> files;
   for (const ManifestFile& file : manifest->files) {
     const fs::path path =
         directory.get_path() / get_stream_file_path(manifest->run, block, file.stream);
-    if (fs::exists(path)) {
-      mirror_file(directory, path, file.crc32c);
-    } else if (server_->query_adler32(get_remote_path(directory, path)) != file.adler32) {
-      throw std::runtime_error(fmt::format("{}/{} differs from its manifest, and {} is gone", url_,
-                                           get_remote_path(directory, path), path.string()));
+    const RemoteFile uploaded{server_, get_remote_path(directory, path), file.adler32.value_or(0)};
+    if (file.adler32 && uploaded.is_current()) {
+      files.push_back(uploaded);
+    } else if (fs::exists(path)) {
+      files.push_back(mirror_file(path, uploaded.path, file.crc32c));
+    } else {
+      throw std::runtime_error(
+          fmt::format("{}/{} is missing or differs from its manifest, and {} is gone", url_,
+                      uploaded.path, path.string()));
     }
   }
-  const fs::path histograms =
-      directory.get_path() / kHistogramDirectory / format_histogram_file_name(block);
-  if (fs::exists(histograms)) mirror_file(directory, histograms);
-  mirror_file(directory, directory.get_manifest_path(block));
+  if (const std::optional<fs::path> path = verify_histogram_file(directory.get_path(), block))
+    mirror_file(*path, get_remote_path(directory, *path));
+  files.push_back(mirror_file(manifest_path, get_remote_path(directory, manifest_path)));
+  return files;
 }
 
-void RemoteDestination::mirror_records(const ClaimedDirectory& directory) const {
+bool RemoteDestination::can_mirror_block(const ClaimedDirectory& directory, uint32_t block) const {
+  const std::optional<LuminosityBlockManifest> manifest = directory.read_manifest(block);
+  return manifest && std::ranges::all_of(manifest->files, [&](const ManifestFile& file) {
+           const fs::path path =
+               directory.get_path() / get_stream_file_path(manifest->run, block, file.stream);
+           return fs::exists(path) || server_->has_file(get_remote_path(directory, path));
+         });
+}
+
+MirroredRecords RemoteDestination::mirror_records(const ClaimedDirectory& directory,
+                                                  const TransferOptions& options,
+                                                  bool checks_all_blocks) const {
   check_claim(directory);
-  for (const uint32_t block : directory.list_blocks()) {
-    if (!server_->has_file(get_remote_path(directory, directory.get_manifest_path(block))))
-      mirror_block(directory, block);
+  const std::optional<uint32_t> block_count = directory.read_block_count();
+  if (!block_count)
+    throw std::runtime_error(directory.get_completion_path().string() + " has disappeared");
+  const bool was_complete = is_complete(directory);
+  MirroredRecords result;
+  std::vector<uint32_t> gaps;
+  for (uint32_t block = 0; block < *block_count; ++block) {
+    const bool has_manifest =
+        server_->has_file(get_remote_path(directory, directory.get_manifest_path(block)));
+    if (!has_manifest || (checks_all_blocks && directory.has_manifest(block))) {
+      if (can_mirror_block(directory, block)) {
+        std::ranges::move(mirror_block(directory, block), std::back_inserter(result.files));
+      } else if (!was_complete || !options.allow_removed_files) {
+        gaps.push_back(block);
+      }
+    }
+    if (const std::optional<fs::path> path = verify_histogram_file(directory.get_path(), block))
+      result.files.push_back(mirror_file(*path, get_remote_path(directory, *path)));
   }
-  for (const char* name : {kHistogramDirectory, "raw", "records"}) {
+  for (const char* name : {"raw", "records"}) {
     if (!fs::exists(directory.get_path() / name)) continue;
     for (const auto& entry : fs::recursive_directory_iterator(directory.get_path() / name)) {
-      if (entry.is_regular_file()) mirror_file(directory, entry.path());
+      if (entry.is_regular_file())
+        result.files.push_back(mirror_file(entry.path(), get_remote_path(directory, entry.path())));
     }
   }
-  mirror_file(directory, directory.read_completion() ? directory.get_completion_path()
-                                                     : directory.get_incompletion_path());
+  // Like a directory, a server stays complete if its files move on later.
+  publish_completion(directory, {*block_count, was_complete || gaps.empty()});
+  if (gaps.empty()) return result;
+  result.gap =
+      fmt::format("{}/{} lacks {} luminosity blocks from {} to {}, which are not at {} either",
+                  url_, directory.get_path().filename().string(), gaps.size(), gaps.front(),
+                  gaps.back(), directory.get_destination().path.string());
+  if (!checks_all_blocks || options.is_new_destination) return result;
+  throw std::runtime_error(
+      result.gap + ". Restore their files, or give --new-destination to go on without them");
+}
+
+void RemoteDestination::publish_completion(const ClaimedDirectory& directory,
+                                           RunCompletion completion) const {
+  const std::string complete = get_remote_path(directory, directory.get_completion_path());
+  const std::string incomplete = get_remote_path(directory, directory.get_incompletion_path());
+  const std::string& target = completion.has_all_blocks ? complete : incomplete;
+  if (!server_->has_file(target)) {
+    const std::string text = format_completion(completion);
+    const std::string partial = fmt::format("{}.partial-{:016x}", target, draw_system_random());
+    claim_file(partial, text);
+    if (server_->read_text(partial) != text)
+      throw std::runtime_error(fmt::format("{}/{} differs after its upload", url_, partial));
+    server_->rename_file(partial, target);
+  }
+  if (completion.has_all_blocks && server_->has_file(incomplete)) server_->remove_file(incomplete);
 }
 
 }  // namespace talvik

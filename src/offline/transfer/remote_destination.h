@@ -10,6 +10,21 @@ namespace talvik {
 /// True if `text` has the scheme root or roots.
 bool is_remote_url(std::string_view text);
 
+/// A file that was verified on a server.
+struct RemoteFile {
+  std::shared_ptr<const FileServer> server;
+  std::string path;
+  uint32_t adler32 = 0;
+
+  /// False if the server has lost or changed it since. Throws std::runtime_error if that fails.
+  bool is_current() const;
+};
+
+struct MirroredRecords {
+  std::vector<RemoteFile> files;
+  std::string gap;  ///< Unless it is empty, it names the blocks that the server lacks.
+};
+
 /// Thread-safe. The functions throw std::runtime_error if the server fails or does not answer.
 class RemoteDestination {
  public:
@@ -30,9 +45,12 @@ class RemoteDestination {
   bool is_complete(const ClaimedDirectory& directory) const;
   /// Uploads each file of the block that the server lacks, and compares its checksum of all. For a
   /// stream file that has left `directory`, it takes the manifest's checksum.
-  void mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
-  /// Does that for the run's other files, and for each block whose manifest the server lacks.
-  void mirror_records(const ClaimedDirectory& directory) const;
+  std::vector<RemoteFile> mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
+  /// Does that for the run's other files, and for each block whose manifest the server lacks. Then
+  /// it marks the run as complete or incomplete there. With `checks_all_blocks`, it also compares
+  /// the other blocks, and throws for a gap that `options` does not accept.
+  MirroredRecords mirror_records(const ClaimedDirectory& directory, const TransferOptions& options,
+                                 bool checks_all_blocks) const;
 
  private:
   /// Throws InputError if `url` is malformed.
@@ -44,8 +62,11 @@ class RemoteDestination {
   void create_id();
   void check_identity(DestinationId expected_id, const char* advice) const;
   /// With `crc32c`, it throws if the local file `path` has another checksum.
-  void mirror_file(const ClaimedDirectory& directory, const std::filesystem::path& path,
-                   std::optional<uint32_t> crc32c = std::nullopt) const;
+  RemoteFile mirror_file(const std::filesystem::path& path, const std::string& target,
+                         std::optional<uint32_t> crc32c = std::nullopt) const;
+  /// True if `directory` has the manifest, and it or the server has each of its stream files.
+  bool can_mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
+  void publish_completion(const ClaimedDirectory& directory, RunCompletion completion) const;
 
   std::string url_;
   std::shared_ptr<const FileServer> server_;

@@ -278,9 +278,16 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
   if (!job.result) return;
   if (lock_index == kRecordsLockIndex) {
     if (std::exchange(is_complete_, true)) return;
-    return options_.print_progress(fmt::format(
-        "run={} {}", run_,
-        job.result->lacks_blocks ? "has its records, but lacks luminosity blocks" : "is complete"));
+    for (const std::string& gap : job.result->remote_gaps) {
+      const bool is_accepted =
+          options_.is_new_destination || context_.initial_summary.is_pruned(run_);
+      is_accepted ? options_.print_progress(gap) : context_.report_error(gap);
+    }
+    return options_.print_progress(
+        fmt::format("run={} {}", run_,
+                    job.result->lacks_blocks || !job.result->remote_gaps.empty()
+                        ? "has its records, but lacks luminosity blocks"
+                        : "is complete"));
   }
   const VerifiedLuminosityBlock& verified = job.result->verified;
   options_.print_progress(
@@ -360,7 +367,8 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
               result.is_recovered = !result.was_written && is_loss_recorded(*ledger, run_, block) &&
                                     is_block_readable(source, expected);
               for (const RemoteDestination& remote : context_.remotes)
-                remote.mirror_block(directories_.front(), block);
+                std::ranges::move(remote.mirror_block(directories_.front(), block),
+                                  std::back_inserter(result.remote_files));
               return result;
             });
 }
@@ -443,12 +451,18 @@ bool RunTransfer::verify_records(bool is_retirement) {
                   std::vector<TriggerInterval> blocks;
                   for (const LuminositySummary& block : index_->luminosity_blocks)
                     blocks.push_back(block.interval);
-                  transfer_histograms(source, run_, blocks, directories_, 0ns);
+                  is_retirement
+                      ? transfer_final_histograms(source, run_, blocks, directories_, options)
+                      : transfer_histograms(source, run_, blocks, directories_, 0ns);
                 }
                 JobResult result = transfer_records(source, *ledger, *index_, directories_, options,
                                                     is_retirement);
-                for (const RemoteDestination& remote : context_.remotes)
-                  remote.mirror_records(directories_.front());
+                for (const RemoteDestination& remote : context_.remotes) {
+                  MirroredRecords records =
+                      remote.mirror_records(directories_.front(), options, is_retirement);
+                  std::ranges::move(records.files, std::back_inserter(result.remote_files));
+                  if (!records.gap.empty()) result.remote_gaps.push_back(records.gap);
+                }
                 return result;
               });
   }
@@ -537,9 +551,13 @@ bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs
     }
     for (const RemoteDestination& remote : context_.remotes)
       remote.check_claim(directories_.front());
-    Time expiry_time = kNever;
     for (Job* job : jobs) {
       discard_stale_result(*job);
+      if (job->result && !std::ranges::all_of(job->result->remote_files, &RemoteFile::is_current))
+        job->result.reset();
+    }
+    Time expiry_time = kNever;
+    for (const Job* job : jobs) {
       if (!job->result) return std::nullopt;
       expiry_time = std::min(expiry_time, get_expiry_time(*job));
     }

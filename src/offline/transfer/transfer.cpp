@@ -162,7 +162,7 @@ class Transfer {
       for (const uint32_t block : directory.list_blocks()) {
         if (is_pruned || block < pruned_count) remote.mirror_block(directory, block);
       }
-      if (is_pruned) remote.mirror_records(directory);
+      if (is_pruned) remote.mirror_records(directory, options, /*checks_all_blocks=*/true);
     }
   }
 

@@ -93,4 +93,4 @@ def test_refuse_down_of_directory_whose_nodes_have_another_launcher(cluster, net
 def test_stop_each_local_launcher_of_a_cluster_file(cluster, network):
     start_hosts(cluster)
     cluster.call("down", cluster.config_path)
-    assert not cluster.find_node("storage:0") and not cluster.find_node("manager:0")
+    assert not cluster.find_node("storage:1") and not cluster.find_node("manager:0")

@@ -156,8 +156,9 @@ json query_histograms(const std::vector<NodeFilesPointer>& storage_nodes,
     event_counts[block] = blocks.event_counts[block];
   HistogramCopies copies(storage_nodes, query.run, range);
   json answer = format_answer(query, event_counts, copies.sum_blocks(range, query.pattern));
-  if (!answer["is_complete"].get<bool>() && !copies.get_errors().empty())
-    answer["warnings"] = copies.get_errors();
+  if (!answer["is_complete"].get<bool>()) {
+    for (const auto& [node, error] : copies.get_errors()) answer["warnings"].push_back(error);
+  }
   return answer;
 }
 

@@ -69,14 +69,29 @@ class SetBuilder {
   HistogramSet set_;
 };
 
-/// Calls `function(block, contents)` with the first `max_size` bytes of each file of `blocks`.
+uint64_t read_coverage(const fs::path& path) {
+  const std::optional<HistogramFileHeader> header = parse_histogram_file_header(
+      read_local_file(path, kHistogramFileHeaderSize).value_or(Bytes()));
+  return header ? header->coverage.get_total() : 0;
+}
+
+/// Calls `function(block, contents)` with the first `max_size` bytes of the file of each of
+/// `blocks`. Of a node's own file and a copy, it takes the one that covers more events.
 void read_files(const fs::path& directory, EventInterval blocks, uint64_t max_size,
                 const std::function<void(uint32_t, ByteView)>& function) {
+  std::map<uint32_t, fs::path> paths;
   for (const std::string& name : list_names(directory)) {
-    const std::optional<uint32_t> block = parse_histogram_file_name(name);
-    if (block && *block >= blocks.first && *block < blocks.end)
-      function(*block, read_local_file(directory / name, max_size).value_or(Bytes()));
+    const size_t suffix_size =
+        name.ends_with(kHistogramCopySuffix) ? kHistogramCopySuffix.size() : 0;
+    const std::optional<uint32_t> block =
+        parse_histogram_file_name(name.substr(0, name.size() - suffix_size));
+    if (!block || *block < blocks.first || *block >= blocks.end) continue;
+    fs::path& path = paths[*block];
+    if (path.empty() || read_coverage(directory / name) > read_coverage(path))
+      path = directory / name;
   }
+  for (const auto& [block, path] : paths)
+    function(block, read_local_file(path, max_size).value_or(Bytes()));
 }
 
 }  // namespace
@@ -103,6 +118,15 @@ HistogramSet sum_histogram_files(const fs::path& directory, EventInterval blocks
   return builder.finish_set();
 }
 
+std::optional<fs::path> verify_histogram_file(const fs::path& run_directory, uint32_t block) {
+  const fs::path path = run_directory / kHistogramDirectory / format_histogram_file_name(block);
+  const std::optional<Bytes> contents = read_local_file(path);
+  if (!contents) return std::nullopt;
+  const std::optional<HistogramFileView> file = parse_histogram_file(*contents);
+  if (file && file->header.luminosity_block == block) return path;
+  throw std::runtime_error(path.string() + " is damaged; restore it, or move it away");
+}
+
 HistogramCopies::HistogramCopies(std::vector<NodeFilesPointer> nodes, RunNumber run,
                                  EventInterval blocks)
     : nodes_(std::move(nodes)), run_(run) {
@@ -115,7 +139,7 @@ HistogramCopies::HistogramCopies(std::vector<NodeFilesPointer> nodes, RunNumber 
       for (const HistogramFileHeader& header : lists[node].get())
         copies_[header.luminosity_block].push_back({header.coverage.get_total(), node});
     } catch (const std::runtime_error& error) {
-      errors_.emplace_back(error.what());
+      errors_.emplace(node, error.what());
     }
   }
   for (auto& [block, copies] : copies_) std::ranges::sort(copies);
@@ -133,12 +157,20 @@ uint64_t HistogramCopies::count_covered_events(uint32_t block) const {
   return entry == copies_.end() ? 0 : entry->second.back().event_count;
 }
 
+std::vector<size_t> HistogramCopies::list_best_nodes(uint32_t block) const {
+  std::vector<size_t> nodes;
+  for (const Copy& copy : copies_.at(block)) {
+    if (copy.event_count == count_covered_events(block)) nodes.push_back(copy.node);
+  }
+  return nodes;
+}
+
 HistogramSet HistogramCopies::fetch_sum(size_t node, EventInterval blocks,
                                         const std::string& pattern) {
   try {
     return nodes_[node]->sum_histograms(run_, blocks, pattern);
   } catch (const std::runtime_error& error) {
-    errors_.emplace_back(error.what());
+    errors_.emplace(node, error.what());
     return {};
   }
 }

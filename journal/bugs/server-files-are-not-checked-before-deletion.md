@@ -1,0 +1,9 @@
+# A block was pruned, and a run retired, after an XRootD server had lost their files
+
+- **Found by** a tester (model), as two finds.
+- **Showed as** exit status 0 and "verified at root://..." without the stream files on that server. With `--allow-removed-files`, the operator then deleted the last copies.
+- **Cause.** Before a deletion, the transfer checked only the server's `run.json`. Before a retirement, it checked only that each manifest existed.
+- **Fix.** A job returns the path and Adler-32 of each file that it has verified on a server, and the receipt asks the server for them again, as it does for the files of a directory.
+  A job whose file has changed is repeated. A retirement compares every block.
+- **Tests.** `regressions/transfer/test_server_evidence.py`, the first two.
+- **Cost.** Two requests for each file before a deletion. In return, a stream file that the server already has is no longer read from the disk.

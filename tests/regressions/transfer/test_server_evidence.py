@@ -1,0 +1,59 @@
+"""A deletion and a completion mark rest on what an XRootD server has at that time."""
+
+import shutil
+
+from harness import TIMEOUT_SECONDS, wait_until
+from test_xrootd import server  # noqa: F401
+from transfer_support import (PRUNE, SETTINGS, call_transfer, count_pruned_blocks, read_summary,
+                              take_run)
+
+
+def test_upload_again_what_a_server_loses_before_the_pruning(
+        cluster, server, start_transfer, tmp_path):  # noqa: F811
+    cluster.up(SETTINGS)
+    take_run(cluster, 800)
+    cluster.call("format", "--destination", server.url)
+    run_directory = server.root / "run-000001"
+    # A directory with this name makes the upload of block 0 fail, so block 1 has to wait.
+    obstacle = run_directory / "blocks/block-000000.json"
+    obstacle.mkdir(parents=True)
+    for path in (run_directory, obstacle.parent):
+        path.chmod(0o777)
+    transfer = start_transfer(tmp_path / "buffer", server.url, "--prune", "--run", 1)
+    wait_until(lambda: "luminosity_block=1 is written" in (tmp_path / "transfer-0.txt").read_text())
+    paths = list(run_directory.glob("streams/*/*block-000001*.tvx"))
+    for path in paths:
+        path.unlink()
+    assert paths and count_pruned_blocks(cluster) == 0
+    obstacle.rmdir()
+    assert transfer.wait(TIMEOUT_SECONDS) == 0
+    assert all(path.exists() for path in paths)
+
+
+def test_check_every_file_on_a_server_before_a_retirement(cluster, server, tmp_path):  # noqa: F811
+    cluster.up(SETTINGS)
+    take_run(cluster)
+    take_run(cluster, 10)
+    cluster.call("format", "--destination", server.url)
+    call_transfer(cluster, tmp_path / "buffer", server.url, "--prune")
+    shutil.rmtree(server.root / "run-000001/streams")
+    result = call_transfer(cluster, tmp_path / "buffer", server.url, "--prune", "--retire")
+    assert "run=1 is retired" in result.stdout
+    cluster.call("audit", server.root)
+
+
+def test_mark_a_run_as_incomplete_on_a_new_server(cluster, server, tmp_path):  # noqa: F811
+    cluster.up(SETTINGS)
+    take_run(cluster)
+    buffer = tmp_path / "buffer"
+    call_transfer(cluster, buffer, *PRUNE)
+    shutil.rmtree(buffer / "run-000001/streams")
+    take_run(cluster, 10)
+    cluster.call("format", "--destination", server.url)
+    arguments = [buffer, server.url, "--prune", "--retire", "--allow-removed-files"]
+    refusal = call_transfer(cluster, *arguments, check=False)
+    assert refusal.returncode == 1 and f"{server.url}/run-000001 lacks" in refusal.stderr
+    assert read_summary(cluster)["pruned"]
+    assert "run=1 is retired" in call_transfer(cluster, *arguments, "--new-destination").stdout
+    assert (server.root / "run-000001/incomplete.json").exists()
+    assert not (server.root / "run-000001/complete.json").exists()
