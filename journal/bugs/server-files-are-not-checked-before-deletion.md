@@ -7,3 +7,5 @@
   A job whose file has changed is repeated. A retirement compares every block.
 - **Tests.** `regressions/transfer/test_server_evidence.py`, the first two.
 - **Cost.** Two requests for each file before a deletion. In return, a stream file that the server already has is no longer read from the disk.
+- **A test that hung.** The first test delayed block 0 by a directory at its manifest's path on the server. In 4 of 20 runs on a loaded host that block's job then never returned or reported an error.
+  The likely cause is the server's checksum request for that directory, which has no timeout: the open bug of a hung server. The obstacle is now in the local directory.

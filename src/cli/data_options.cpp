@@ -25,10 +25,11 @@ void redirect_log() {
 }
 
 /// The archives get a command shortly after its confirmation.
-void wait_for_archives(const DataSource& source, const Config& cluster) {
+void wait_for_archives(DataSource& source, const Config& cluster) {
   try {
     const std::optional<ClusterStatus> status = ControlClient(cluster).get_status(kStatusTimeout);
     if (!status) return;
+    source.last_run = status->run;
     const Time deadline = get_monotonic_time() + kArchiveTimeout;
     for (;; std::this_thread::sleep_for(kArchivePollInterval)) {
       const uint64_t sequence = Ledger(source).get_summary().position.sequence;

@@ -24,7 +24,8 @@ SubcommandAction define_replay(CLI::App& parser) {
       fmt::print(stderr, "{} events with different conditions: {}\n", counts.different_conditions,
                  counts.first_conditions_difference);
     }
-    return counts.different + counts.different_conditions == 0 ? 0 : 1;
+    const bool has_skipped_all = counts.replayed == 0 && counts.skipped > 0;
+    return counts.different + counts.different_conditions == 0 && !has_skipped_all ? 0 : 1;
   };
 }
 

@@ -48,6 +48,19 @@ void refuse_urls_as_paths(CLI::App& parser) {
   }
 }
 
+/// CLI11 takes a leading zero for an octal prefix, but the names of runs and blocks have such
+/// zeros.
+void parse_integers_as_decimal(CLI::App& parser) {
+  for (CLI::Option* option : parser.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("UINT") && !type.starts_with("INT")) continue;
+    option->transform([](const std::string& text) {
+      return std::regex_replace(text, std::regex("^( *[+-]?)0+([0-9])"), "$1$2");
+    });
+  }
+  for (CLI::App* subparser : parser.get_subcommands({})) parse_integers_as_decimal(*subparser);
+}
+
 int parse_and_run(int argc, char** argv) {
   CLI::App parser("Talvik event builder and filter farm", "talvik");
   parser.set_version_flag("--version", fmt::format("{} (commit {})", get_version(), get_commit()));
@@ -59,6 +72,7 @@ int parse_and_run(int argc, char** argv) {
     actions[subparser] = subcommand.definition(*subparser);
     refuse_urls_as_paths(*subparser);
   }
+  parse_integers_as_decimal(parser);
   try {
     parser.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

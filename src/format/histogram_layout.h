@@ -15,8 +15,11 @@ inline constexpr size_t kMaxHistogramCellCount = 1 << 21;
 inline uint32_t find_equal_bin(double coordinate, double lower, double upper, uint32_t bin_count) {
   if (coordinate < lower) return 0;
   if (!(coordinate < upper)) return bin_count + 1;
-  const double position = (coordinate - lower) / (upper - lower) * bin_count;
-  return std::min(static_cast<uint32_t>(position) + 1, bin_count);
+  const double width = (upper - lower) / bin_count;
+  const auto bin = static_cast<uint32_t>(std::min(bin_count - 1.0, (coordinate - lower) / width));
+  // The quotient is rounded, so the edges decide. They are those of numpy.linspace.
+  if (coordinate < bin * width + lower) return bin;
+  return bin + 1 < bin_count && coordinate >= (bin + 1) * width + lower ? bin + 2 : bin + 1;
 }
 
 struct HistogramAxis {

@@ -286,6 +286,11 @@ void ReportBuilder::add_runs() {
   }
   if (options_.audit)
     catch_defects([&] { check_unknown_runs(source_, ledger_.get_summary(), findings_); });
+  if (options_.runs.empty() && ledger_.get_summary().run < source_.last_run) {
+    findings_.errors.add_error(
+        "the outcome log has run={}, but the archives that answer end at run={}", source_.last_run,
+        ledger_.get_summary().run);
+  }
   if (!ledger_.get_conflict().empty()) findings_.errors.add_error("{}", ledger_.get_conflict());
 }
 

@@ -224,7 +224,8 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
       findings.errors.add_error("{}", error.what());
     }
   }
-  if (!directory->read_block_count()) return;  // The raw fragments are transferred last.
+  // The raw fragments are transferred last, but before the run is pruned.
+  if (!run.pruned && !directory->read_block_count()) return;
   for (const RawBatchGroup& batches : list_distinct_raw_batches(ledger, number)) {
     try {
       findings.transferred_bytes += read_raw_file(*directory, batches).size();

@@ -15,6 +15,7 @@ struct DataSource : Dataset {
   bool live = false;               ///< The nodes are running, so a run may be in progress.
   bool holds_events = true;        ///< False for the records of a transferred run.
   std::set<NodeId> retired_nodes;  ///< From `cluster.retired`, if `live`.
+  RunNumber last_run = 0;  ///< According to the active manager, if it was asked and has answered.
 };
 
 /// Throws InputError if `directory` is not a data directory.

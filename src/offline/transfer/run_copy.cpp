@@ -125,14 +125,23 @@ void copy_run(const Dataset& source, const Ledger& ledger, RunNumber run,
 }
 
 /// Throws InputError unless `destination` is a copy of `run` from before any pruning.
-void check_destination(const RunStart& run, const fs::path& destination) {
+void check_destination(const Ledger& ledger, const RunStart& run, const fs::path& destination) {
   if (fs::exists(destination / kOnlyRunFile)) {
     const Dataset copy = open_data_directory(destination);
     if (copy.only_run == run.run) {
-      const RunIndex header = Ledger(copy).read_run_header(run.run);
+      const Ledger copied_ledger(copy);
+      const RunIndex header = copied_ledger.read_run_header(run.run);
       if (!header.pruned && header.pruned_blocks.block_count == 0 &&
-          encode(header.start) == encode(run))
-        return;
+          encode(header.start) == encode(run)) {
+        if (encode(copied_ledger.read_run_index(run.run).luminosity_blocks) ==
+            encode(ledger.read_run_index(run.run).luminosity_blocks)) {
+          return;
+        }
+        throw InputError(fmt::format(
+            "{} has other luminosity blocks of run={} than this cluster; if the cluster was "
+            "restored from a backup, copy to another directory",
+            destination.string(), run.run));
+      }
     }
   }
   throw InputError(fmt::format("{} is neither empty nor a copy of run={} of this cluster",
@@ -167,7 +176,7 @@ nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs
     }
     copy_run(source, ledger, run, destination);
   }
-  check_destination(header.start, destination);
+  check_destination(ledger, header.start, destination);
   std::vector<FileStamp> files = evict_files(destination);
   // The prune replaces the empty identity file of an earlier release.
   std::erase_if(files, [](const FileStamp& file) { return file.size == 0; });

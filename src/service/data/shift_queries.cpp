@@ -265,6 +265,10 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber num
     page["errors"].push_back(fmt::format("the transfer of run={} is not complete", number));
   }
   if (path != kGoodBlocksPath) {
+    if (directory && directory->read_block_count() && !directory->read_completion()) {
+      page["errors"].push_back(fmt::format(
+          "run={} lacks luminosity blocks that were pruned without this destination", number));
+    }
     // The ledger files arrive last.
     if (!directory || directory->read_block_count()) {
       const RunIndex run = Ledger(open_data_directory(get_transferred_records(destination, number)))

@@ -14,11 +14,9 @@ def test_upload_again_what_a_server_loses_before_the_pruning(
     take_run(cluster, 800)
     cluster.call("format", "--destination", server.url)
     run_directory = server.root / "run-000001"
-    # A directory with this name makes the upload of block 0 fail, so block 1 has to wait.
-    obstacle = run_directory / "blocks/block-000000.json"
+    # A directory with this name makes the transfer of block 0 fail, so block 1 has to wait.
+    obstacle = tmp_path / "buffer/run-000001/blocks/block-000000.json"
     obstacle.mkdir(parents=True)
-    for path in (run_directory, obstacle.parent):
-        path.chmod(0o777)
     transfer = start_transfer(tmp_path / "buffer", server.url, "--prune", "--run", 1)
     wait_until(lambda: "luminosity_block=1 is written" in (tmp_path / "transfer-0.txt").read_text())
     paths = list(run_directory.glob("streams/*/*block-000001*.tvx"))

@@ -120,16 +120,19 @@ json query_transferred_run(const RunDirectory& run, const HistogramQuery& query)
   if (!std::filesystem::is_directory(directory))
     throw InputError(fmt::format("{} has no histograms", run.get_path().string()));
   const std::vector<uint32_t> manifests = run.list_blocks();
-  const EventInterval blocks = resolve_blocks(query, manifests.empty() ? 0 : manifests.back() + 1);
+  const EventInterval blocks = resolve_blocks(
+      query, run.read_block_count().value_or(manifests.empty() ? 0 : manifests.back() + 1));
   EventCounts event_counts;
-  for (const uint32_t block : manifests) {
-    if (block < blocks.first || block >= blocks.end) continue;
-    if (const std::optional<LuminosityBlockManifest> manifest = run.read_manifest(block))
-      event_counts[block] = manifest->end_event - manifest->first_event;
+  for (uint64_t block = blocks.first; block < blocks.end; ++block) {
+    const std::optional<LuminosityBlockManifest> manifest = run.read_manifest(block);
+    if (!manifest) {
+      throw std::runtime_error(
+          fmt::format("{} lacks luminosity_block={}; request a range without it",
+                      run.get_path().string(), block));
+    }
+    event_counts[block] = manifest->end_event - manifest->first_event;
   }
-  const HistogramSet set =
-      sum_histogram_files(directory, blocks, query.pattern,
-                          [&](uint32_t block) { return event_counts.contains(block); });
+  const HistogramSet set = sum_histogram_files(directory, blocks, query.pattern);
   return format_answer(query, event_counts, set);
 }
 

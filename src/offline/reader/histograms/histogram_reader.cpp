@@ -107,11 +107,9 @@ std::vector<HistogramFileHeader> list_histogram_files(const fs::path& directory,
 }
 
 HistogramSet sum_histogram_files(const fs::path& directory, EventInterval blocks,
-                                 const std::string& pattern,
-                                 const std::function<bool(uint32_t)>& includes_block) {
+                                 const std::string& pattern) {
   SetBuilder builder(pattern);
   read_files(directory, blocks, UINT64_MAX, [&](uint32_t block, ByteView contents) {
-    if (includes_block && !includes_block(block)) return;
     const std::optional<HistogramFileView> file = parse_histogram_file(contents);
     if (file && file->header.luminosity_block == block) builder.add_file(*file);
   });

@@ -26,11 +26,9 @@ inline constexpr std::string_view kHistogramCopySuffix = ".copy";
 /// These two read the files of `blocks` in `directory`, and skip those that are damaged.
 std::vector<HistogramFileHeader> list_histogram_files(const std::filesystem::path& directory,
                                                       EventInterval blocks);
-/// The result has the path times, and the histograms whose name matches the shell `pattern`. It
-/// also skips the blocks that `includes_block` refuses, unless that is null.
+/// The result has the path times, and the histograms whose name matches the shell `pattern`.
 HistogramSet sum_histogram_files(const std::filesystem::path& directory, EventInterval blocks,
-                                 const std::string& pattern,
-                                 const std::function<bool(uint32_t)>& includes_block = nullptr);
+                                 const std::string& pattern);
 
 /// Returns the file of `block` in the directory of a transferred run, if there is one. Throws
 /// std::runtime_error if it is damaged.

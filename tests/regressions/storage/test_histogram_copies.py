@@ -1,0 +1,58 @@
+"""The histograms of a run outlive the storage nodes that have summed them."""
+
+import json
+import shutil
+
+from harness import wait_until
+from run_support import NO_RESTARTS, query_json, take_run
+from test_histograms import create_settings
+from test_xrootd import server  # noqa: F401
+from transfer_support import PRUNE, call_transfer
+
+
+def take_run_with_histograms(cluster, settings):
+    """Returns the storage nodes that have the histograms."""
+    cluster.up(settings)
+    take_run(cluster, 500)
+    wait_until(lambda: query_json(cluster, "histograms", "--run", 1)["is_complete"])
+    return sorted({path.parents[2].name.replace("-", ":")
+                   for path in cluster.data_directory.glob("storage-*/histograms/*/*.tvh")})
+
+
+def test_retire_no_run_whose_histograms_may_be_on_a_silent_node(cluster, tmp_path):
+    settings = {**create_settings(), **NO_RESTARTS, "cluster.storage_nodes": 3}
+    take_run_with_histograms(cluster, settings)
+    take_run(cluster, 10)
+    destination = tmp_path / "tier-0"
+    call_transfer(cluster, destination, *PRUNE)
+    cluster.kill_nodes("storage:2")
+    cluster.wait_for_status(lambda status: not status["storage_nodes"][2]["up"]
+                            and status["settled"])
+    # Only storage:2 has the sums now.
+    shutil.copytree(destination / "run-000001/histograms",
+                    cluster.data_directory / "storage-2/histograms/run-000001", dirs_exist_ok=True)
+    for path in [*destination.glob("run-000001/histograms/*"),
+                 *cluster.data_directory.glob("storage-[01]/histograms/run-000001/*")]:
+        path.unlink()
+    refusal = call_transfer(cluster, destination, *PRUNE, "--retire", check=False)
+    assert refusal.returncode == 1 and "may have histograms on storage:2" in refusal.stderr
+    cluster.start_node("storage:2")
+    cluster.wait_for_status(lambda status: status["storage_nodes"][2]["up"] and status["settled"])
+    assert "run=1 is retired" in call_transfer(cluster, destination, *PRUNE, "--retire").stdout
+    answer = cluster.call("histograms", destination, "--run", 1, "--json").stdout
+    assert json.loads(answer)["is_complete"]
+
+
+def test_upload_no_damaged_histogram_file(cluster, server, tmp_path):  # noqa: F811
+    take_run_with_histograms(cluster, create_settings())
+    take_run(cluster, 10)
+    destination = tmp_path / "buffer"
+    cluster.call("format", "--destination", server.url)
+    call_transfer(cluster, destination, server.url, "--prune", "--retire")
+    path = min(destination.glob("run-000001/histograms/*"))
+    expected = path.read_bytes()
+    path.write_bytes(expected[:-1])
+    for result in (call_transfer(cluster, destination, server.url, "--run", 1, check=False),
+                   cluster.call("audit", destination, "--run", 1, check=False)):
+        assert result.returncode == 1 and f"{path} is damaged" in result.stdout + result.stderr
+    assert (server.root / path.relative_to(destination)).read_bytes() == expected
