@@ -2,7 +2,8 @@
 // events, with the product "context": the loaded run and block, and the event's block and type.
 //
 // The version is the word in the file "block-N", else in "filter-N" online, else "vN" for block N.
-// The words "fail", "crash", "hang", "slow" and "empty" also have that effect.
+// The words "fail", "crash", "hang", "slow" and "empty" also have that effect. With
+// "crash_in_select", each event crashes.
 #include <array>
 #include <filesystem>
 #include <fstream>
@@ -31,6 +32,7 @@ class ConditionsSelection {
     std::string version = "v" + std::to_string(luminosity_block);
     std::ifstream(directory_ / filter_name_) >> version;
     std::ifstream(directory_ / ("block-" + std::to_string(luminosity_block))) >> version;
+    crashes_in_select_ = version == "crash_in_select";
     if (version == "fail") throw std::runtime_error("the database does not answer");
     if (version == "crash") std::abort();
     if (version == "hang") std::this_thread::sleep_for(1h);
@@ -39,6 +41,7 @@ class ConditionsSelection {
   }
 
   void select_event(const talvik_event& event, talvik::SelectionOutput output) const {
+    if (crashes_in_select_) std::abort();
     if (event.event % 2 == 0) output.fire_path(0);
     output.add_product("context",
                        std::array<uint32_t, 4>{run_, luminosity_block_, event.luminosity_block,
@@ -48,6 +51,7 @@ class ConditionsSelection {
  private:
   std::filesystem::path directory_;
   std::string filter_name_;
+  bool crashes_in_select_ = false;
   uint32_t run_ = 0;
   uint32_t luminosity_block_ = 0;
 };

@@ -13,6 +13,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -93,7 +94,16 @@ class ScriptedSelection {
     if (script == Script::kOverwriteUnprotectedQueue) overwrite_task_queue(true);
     if (script == Script::kLeak) memory_.assign(256 << 20, 1);
     if (script == Script::kExit) _exit(0);
-    if (script == Script::kKillWorker) raise(SIGKILL);
+    if (script == Script::kCallExit) {
+      static const std::filesystem::path marker = directory_ / "exit_handler";
+      std::atexit([] { std::ofstream(marker).put('\n'); });
+      std::exit(0);
+    }
+    if (script == Script::kAbortInChild) {
+      if (fork() == 0) std::abort();
+      wait(nullptr);
+    }
+    if (script == Script::kKillWorker || script == Script::kAbortInChild) raise(SIGKILL);
     while (script == Script::kHang) pause();
     while (script == Script::kWaitForGate && !exists(directory_ / "gate")) usleep(1000);
     if (uint8_t byte = 0; script == Script::kReadInput && read(descriptor_, &byte, 1) == 1)

@@ -19,6 +19,8 @@ enum class Script : uint8_t {
   kOverwriteQueue,  ///< Fills the task queue, which it shares with the filter, with the byte 0x55.
   kLeak,            ///< Allocates 256 MiB, and keeps them.
   kOverwriteUnprotectedQueue,  ///< As kOverwriteQueue, where the write protection is absent.
+  kCallExit,      ///< Calls `exit`, with an `atexit` handler that creates the file "exit_handler".
+  kAbortInChild,  ///< Waits for a child process that aborts, and then acts as kKillWorker.
 };
 
 }  // namespace talvik

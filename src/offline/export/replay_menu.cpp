@@ -144,7 +144,7 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
     required_dependencies_ = parse_selection_version(menus_.menu.version).dependencies;
     requires_same_version_ = !was_builtin && parameters == json::parse(code.parameters);
   }
-  if (was_builtin && !options.plugin.empty())
+  if (was_builtin && !code.library.empty())
     parameters =
         json::parse(parse_config(recorded.text, name, options.overrides).selection.parameters);
   // A selection may hash the text of its parameters, so unchanged ones keep their formatting.

@@ -83,6 +83,20 @@ struct alignas(128) Task {
   uint64_t result_checksum;  ///< This and the later members are valid in state kDone.
   TaskResult result;
   std::array<char, kMaxConditionsVersionSize> conditions_version;
+
+  /// Leaves `version` for the filter in case the worker is lost. The result replaces it.
+  void write_loaded_version(std::string_view version, uint64_t task_checksum) {
+    if (version.empty()) return;
+    std::ranges::copy(version, conditions_version.begin());
+    result.conditions_version_size = version.size();
+    result_checksum = task_checksum + compute_crc32c(view_text(version));
+  }
+  /// Returns an empty string unless write_loaded_version has been called with `task_checksum`.
+  std::string read_loaded_version(uint64_t task_checksum) const {
+    std::string version(conditions_version.data(), std::min<size_t>(result.conditions_version_size,
+                                                                    conditions_version.size()));
+    return result_checksum == task_checksum + compute_crc32c(view_text(version)) ? version : "";
+  }
 };
 
 using TaskIndex = uint16_t;

@@ -410,8 +410,11 @@ void TaskScheduler::fail_event(const Event& event, std::string_view reason) {
   const SelectionJob& job = event.job->request;
   spdlog::warn("selection_error on run={} event={}: {}", job.run, job.first_event + event.index,
                reason);
+  Verdict verdict{.error = true};
+  verdict.conditions_version =
+      queue_.get_task(event.task).read_loaded_version(event.input_checksum);
   results_.add_result(event.job,
-                      {event.index, {.error = true}, false, event.running_time.value_or(0ns)});
+                      {event.index, std::move(verdict), false, event.running_time.value_or(0ns)});
 }
 
 void TaskScheduler::abandon_event(const Event& event) {

@@ -70,6 +70,7 @@ void BatchRunner::submit_batch() {
       return false;
     task.start_time = now;
     event->conditions_version = selector_.get_conditions_version();
+    consumer_.set_conditions_version(task, event->conditions_version);
     event->is_submitted = true;
     event->input = selector_.get_plugin_event(task.event);
     events.push_back(&event->input);

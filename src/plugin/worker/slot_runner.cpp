@@ -1,11 +1,28 @@
 #include "plugin/worker/slot_runner.h"
 
+#include <unistd.h>
+
 #include "plugin/worker/end_notifier.h"
 
 namespace talvik {
+namespace {
+
+// `exit` destroys the thread-local objects first, and then the static ones that other slots still
+// use. Their crashes would count against their events.
+struct ExitGuard {
+  pid_t process_id = getpid();
+  ~ExitGuard() {
+    if (getpid() == process_id) _exit(EXIT_FAILURE);
+  }
+};
+
+}  // namespace
 
 void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
   consumer_.prepare_thread();
+  if (setup_.thread_count > 1) {
+    thread_local const ExitGuard guard;
+  }
   EndNotifier notifier(selector, consumer_.get_queue(), slot, setup_.end_timeout);
   ClaimedTask task;
   size_t uncollected_size = 0;
@@ -36,6 +53,7 @@ size_t SlotRunner::run_task(ClaimedTask& task, Selector& selector) {
   if (!selector.needs_conditions(task.event) ||
       consumer_.call_plugin(task, TaskState::kLoading,
                             [&] { return selector.load_conditions(task.event); })) {
+    consumer_.set_conditions_version(task, selector.get_conditions_version());
     consumer_.call_plugin(task, TaskState::kRunning,
                           [&] { return selector.call_select(task.event, task.result.path_bits); });
   }

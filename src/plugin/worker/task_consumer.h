@@ -39,6 +39,10 @@ class TaskConsumer {
   void set_state(const ClaimedTask& task, TaskState state) const {
     queue_.get_task(task.index).state.store(state, std::memory_order_release);
   }
+  /// Call it before the selection gets the event of `task`.
+  void set_conditions_version(const ClaimedTask& task, std::string_view version) const {
+    queue_.get_task(task.index).write_loaded_version(version, task.input_checksum);
+  }
   /// A crash of this thread is the fault of `task`, until that has a result or the next call.
   /// `task` may be null.
   void set_current_task(const ClaimedTask* task) const;

@@ -68,6 +68,13 @@ TEST_F(ConditionsTest, select_nothing_with_a_failed_load) {
   expect_conditions(1, std::string(127, 'x'));
 }
 
+TEST_F(ConditionsTest, record_the_version_with_which_select_has_crashed) {
+  set_version(1, "crash_in_select");
+  const Verdict verdict = select_event(1);
+  EXPECT_TRUE(verdict.error);
+  EXPECT_EQ(verdict.conditions_version, "crash_in_select");
+}
+
 TEST_F(ConditionsTest, do_not_charge_a_load_to_the_selection_timeout) {
   config_.selection.timeout = 500ms;
   config_.selection.conditions_timeout = kTestTimeout;

@@ -65,6 +65,21 @@ INSTANTIATE_TEST_SUITE_P(
                         WorkerLayout{2, WorkerStart::kSpawn},
                         WorkerLayout{8, WorkerStart::kSpawn, 8})));
 
+TEST_F(WorkerPoolTest, run_no_exit_handler_beside_other_threads) {
+  config_.selection.worker_threads = config_.selection.slots;
+  submit_job({Script::kCallExit});
+  wait_for_verdicts();
+  expect_errors_only_for({0});
+  EXPECT_FALSE(exists(directory_ / "exit_handler"));
+}
+
+TEST_F(WorkerPoolTest, take_no_crash_of_a_child_process_for_that_of_its_event) {
+  config_.selection.worker_threads = config_.selection.slots;
+  submit_job({Script::kAbortInChild});
+  wait_for_verdicts();
+  EXPECT_EQ(read_attempts(0).size(), 3);  // A crash would allow 2.
+}
+
 TEST_F(WorkerPoolTest, bound_attempts_when_many_events_crash) {
   config_.selection.slots = 8;
   std::vector<Script> scripts(200);
