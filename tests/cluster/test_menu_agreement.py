@@ -5,11 +5,13 @@ import json
 import os
 import shutil
 import signal
+import tomllib
 
 import pytest
 
 from harness import BINARY, wait_until
 from node_cluster import NodeCluster, list_nodes
+from run_support import talvik
 from selection_support import (find_alarm, find_plugin, install_library, list_accepted,
                                run_edited_node, stop_run)
 from test_menu_commands import list_prescales
@@ -202,6 +204,15 @@ def test_apply_edit_or_replaced_library_by_reload(cluster, library, stale_librar
     assert result.returncode != 0 and "not a path" in result.stderr + result.stdout
     assert reload_cluster({**create_settings(library), "selection.slots": 3},
                           check=False).returncode == 2
+
+
+def test_record_the_reloaded_cluster_file(cluster, library):
+    cluster.up(create_settings(library))
+    edited = {**create_settings(library), 'selection.parameters."Z\'_mass"': 2}
+    cluster.call("reload", cluster.write_scenario(edited), "--data", cluster.data_directory)
+    take_run(cluster)
+    recorded = tomllib.loads(talvik.Run(cluster.data_directory, 1).configuration)
+    assert recorded["selection"].get("parameters") == {"Z'_mass": 2}
 
 
 def test_store_last_events_whole_if_no_filter_has_the_library(cluster, library):

@@ -153,6 +153,21 @@ def test_refuse_an_import_that_the_menu_does_not_record(cluster):
     assert result.returncode != 0 and "cuts.py to selection.files" in result.stderr
 
 
+@pytest.mark.parametrize("subdirectory", [".", "modules", "../common"])
+def test_refuse_an_unlisted_module_that_the_script_adds_to_sys_path(cluster, subdirectory):
+    script = cluster.directory / "menu/menu.py"
+    script.parent.mkdir()
+    module = (script.parent / subdirectory / "cuts.py").resolve()
+    module.parent.mkdir(exist_ok=True)
+    module.write_text("REMAINDER = 0\n")
+    script.write_text(f"import sys\nsys.path.insert(0, '{module.parent}')\n{SCRIPT}")
+    settings = {**write_summing_script(cluster), "selection.plugin": str(script),
+                "selection.files": []}
+    result = cluster.call("run", cluster.write_scenario(settings), "--data", cluster.data_directory,
+                          check=False)
+    assert result.returncode != 0 and f"add {module} to selection.files" in result.stderr
+
+
 def test_run_the_example_saved_with_a_byte_order_mark(cluster):
     text = (REPOSITORY / "examples/dijet/energy_selection.py").read_text()
     cluster.up(write_script(cluster, "\ufeff" + text.replace("\n", "\r\n"), **{

@@ -11,7 +11,7 @@ import tempfile
 
 import pytest
 
-from harness import count_decided, wait_until
+from harness import REPOSITORY, count_decided, wait_until
 from selection_support import (compile_library, find_alarm, install_library, list_accepted,
                                stop_run)
 
@@ -385,6 +385,49 @@ def test_take_changed_selection_file_only_by_a_command(cluster, model_settings):
     (cluster.directory / "model").unlink()
     result = cluster.call("check", cluster.write_scenario(model_settings), check=False)
     assert result.returncode == 2 and "selection.files" in result.stderr
+
+
+CHANGING_SELECTION = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <talvik/selection.h>
+#include <unistd.h>
+static void* create_instance(const talvik_selection_context* context, char* error, size_t size) {
+  return (CHANGE) < 0 ? NULL : error;
+}
+static void destroy_instance(void* instance) {}
+static int select_event(void* instance, const talvik_event* event,
+                        talvik_selection_output* output) {
+  return TALVIK_OK;
+}
+const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2(void) {
+  static const char* const path_names[] = {"none"};
+  static const talvik_selection_plugin_v2 plugin = {
+      TALVIK_ABI_VERSION_2, sizeof plugin, "changing", "1", create_instance, destroy_instance,
+      select_event, 1, path_names};
+  return &plugin;
+}
+"""
+
+
+@pytest.mark.parametrize("change", [
+    "renameat2(AT_FDCWD, OTHER, AT_FDCWD, HELPER, RENAME_EXCHANGE)",
+    'pwrite(open(HELPER, O_WRONLY), "ELF", 3, 1)'], ids=["rename", "write"])
+def test_refuse_dependency_that_changes_during_create(cluster, change):
+    helpers = [install_helper(cluster.directory / name, remainder, "-Wl,--build-id=none")
+               for remainder, name in enumerate(["site", "other"])]
+    for helper in helpers:
+        os.utime(helper, (1, 1))
+    library = compile_library(
+        cluster.directory / "libselection.so", CHANGING_SELECTION, "-I", REPOSITORY / "include",
+        f'-DHELPER="{helpers[0]}"', f'-DOTHER="{helpers[1]}"', f"-DCHANGE={change}", "-x", "none",
+        "-Wl,--no-as-needed", helpers[0], f"-Wl,-rpath,{helpers[0].parent}")
+    scenario = cluster.write_scenario({
+        "selection.accept_fraction": None, "selection.plugin": library, "cluster.filters": 1,
+        "selection.slots": 1, "selection.spare_workers": 0})
+    result = cluster.call("run", scenario, "--data", cluster.data_directory, check=False)
+    assert result.returncode != 0 and "libhelper.so has changed during create" in result.stderr
 
 
 def test_do_not_record_unchecked_library(cluster):
