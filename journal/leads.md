@@ -30,7 +30,6 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 
 **Selection**
 - A readout that restarts with another version of its plug-in leaves no record of that version. [exports]
-- Seen: `replay --set selection.plugin=X` on a run of the built-in selection passes the built-in parameters to X. [domains]
 - Seen: `replay` of a destination whose streams are all reduced exits with 0 after 0 events. [connectors]
 
 **Readers and transfer**
