@@ -880,6 +880,9 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
       "wrong dead time: paused_vetoed_count rises to {} in block={}, which has no paused time",
       paused_vetoed_count, progress.interval.luminosity_block);
   if (!progress.ends_luminosity_block) return;
+  Duration& type_dead_time = runs_.back().type_dead_times[progress.interval.luminosity_block] = 0ns;
+  for (const TypeDeadTime& total : progress.corrections.type_dead_times)
+    type_dead_time += total.duration;
   // The flag excuses misplaced events, so it needs a fault.
   simulator_.require((progress.uncertainty.flags & Uncertainty::kCountDisputed) == 0 ||
                          may_lose_hardware_records(progress.run) ||
@@ -966,6 +969,7 @@ void EventChecker::check_selected_block(EventNumber event, uint32_t luminosity_b
 }
 
 // Each scheduled trigger outside a pause is issued or vetoed, also while the trigger is down.
+// Only one whose type has no credit is neither, and that needs dead time of the type.
 void EventChecker::check_offered_count(const TriggerInterval& interval) {
   TriggerSchedule schedule(config_.scenario.generator, config_.scenario.seed, get_run());
   uint64_t scheduled_count = 0;
@@ -974,11 +978,16 @@ void EventChecker::check_offered_count(const TriggerInterval& interval) {
   }
   const uint64_t offered_count = interval.end_event - interval.first_event + interval.vetoed_count;
   const uint64_t tolerance = runs_.back().trigger_stop_count;  // A restart shifts the phase.
-  simulator_.require(
-      offered_count <= scheduled_count + tolerance &&
-          (offered_count + tolerance >= scheduled_count || interval.paused_time > 0ns),
-      "wrong dead time: block={} offers {} of {} scheduled triggers", interval.luminosity_block,
-      offered_count, scheduled_count);
+  std::map<uint32_t, Duration>& type_dead_times = runs_.back().type_dead_times;
+  const uint32_t block = interval.luminosity_block;
+  const bool was_limited = type_dead_times[block] > (block > 0 ? type_dead_times[block - 1] : 0ns);
+  // A tenth of the triggers has the limited type. This is six standard deviations above that.
+  const uint64_t max_skipped_count = was_limited ? scheduled_count / 5 + 9 : 0;
+  simulator_.require(offered_count <= scheduled_count + tolerance &&
+                         (offered_count + tolerance + max_skipped_count >= scheduled_count ||
+                          interval.paused_time > 0ns),
+                     "wrong dead time: block={} offers {} of {} scheduled triggers",
+                     interval.luminosity_block, offered_count, scheduled_count);
 }
 
 void EventChecker::change_source(const SourceChange& change) {

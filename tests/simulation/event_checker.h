@@ -51,8 +51,9 @@ struct RunHistory {
   RunState state = RunState::kRunning;
   EventNumber first_event = 0;
   EventNumber decided_below = 0;
-  std::vector<EventHistory> events;  ///< From `first_event` on.
-  TriggerInterval luminosity;        ///< The last committed block.
+  std::vector<EventHistory> events;              ///< From `first_event` on.
+  TriggerInterval luminosity;                    ///< The last committed block.
+  std::map<uint32_t, Duration> type_dead_times;  ///< The run's sum at the end of each block.
   uint64_t paused_vetoed_count = 0;
   uint64_t vetoed_count = 0;  ///< Of the committed blocks.
   Duration inactive_time{};   ///< Their dead and paused time.

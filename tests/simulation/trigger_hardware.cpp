@@ -408,7 +408,7 @@ void TriggerHardware::offer_trigger() {
     return;
   }
   const talvik_trigger trigger{run.get_next_event(), time_ns_, run_,
-                               types.draw_type(run.get_next_event())};
+                               types.draw_type(run.get_next_event()).value_or(0)};
   simulator_.trace("hardware: fire event={}", trigger.event);
   run.trigger_times_ns.push_back(time_ns_);
   if (records_.size() < settings_.record_capacity) {

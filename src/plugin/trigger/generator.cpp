@@ -79,10 +79,11 @@ class Generator {
     counters_.luminosity_block = static_cast<uint32_t>(counters_.time_ns / block_length_ns_);
     counters_.luminosity_block_start_ns = counters_.luminosity_block * block_length_ns_;
     horizon_ns = std::min(horizon_ns, counters_.luminosity_block_start_ns + block_length_ns_);
-    for (; is_live() && next_time_ns_ < horizon_ns; ++counters_.next_event) {
-      records_.push_back({.event = counters_.next_event,
-                          .time_ns = next_time_ns_,
-                          .type = types_.draw_type(counters_.next_event)});
+    while (is_live() && next_time_ns_ < horizon_ns) {
+      // A trigger whose type has no credit is in that type's dead time, and is no veto.
+      if (const std::optional<TriggerType> type = types_.draw_type(counters_.next_event))
+        records_.push_back(
+            {.event = counters_.next_event++, .time_ns = next_time_ns_, .type = *type});
       counters_.time_ns = next_time_ns_ + 1;
       next_time_ns_ = schedule_->draw_next_time().count();
     }

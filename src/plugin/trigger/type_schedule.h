@@ -14,8 +14,9 @@ class TypeSchedule {
   /// The types of the events of `run` below `first_event` are unknown.
   void start_run(RunNumber run, EventNumber first_event);
   void set_credit(TriggerType id, EventNumber first_event, uint32_t count);
-  /// Returns 0 if the drawn type has no credit. `event` must ascend within a run.
-  TriggerType draw_type(EventNumber event);
+  /// Returns `std::nullopt` if the drawn type has no credit, so that the trigger does not fire. The
+  /// next call then draws anew for the same `event`, which must otherwise ascend within a run.
+  std::optional<TriggerType> draw_type(EventNumber event);
 
  private:
   struct Type : TypeFraction {
@@ -28,6 +29,8 @@ class TypeSchedule {
   std::vector<Type> types_;
   uint64_t seed_;
   RunNumber run_ = 0;
+  EventNumber event_ = 0;
+  uint64_t skipped_count_ = 0;  // Of the triggers that would have been `event_`.
 };
 
 }  // namespace talvik

@@ -39,6 +39,27 @@ TEST(Generator, issue_ahead_within_credit_and_veto_only_due_triggers) {
   });
 }
 
+TEST(Generator, fire_no_other_type_in_place_of_one_without_credit) {
+  const auto generator = create_generator(parse_config(
+      "[trigger]\nrate='10kHz'\narrivals='periodic'\ntype=[{id=4,fraction=0.5,max_in_flight=5}]"));
+  talvik_trigger_counters counters{};
+  std::string error;
+  generator->set_type_credit(4, 0, 5, {});
+  generator->apply_transition({.kind = TALVIK_TRANSITION_START,
+                               .credit_limit = UINT64_MAX,
+                               .luminosity_block_ns = 1'000'000'000,
+                               .counters = &counters},
+                              {}, error);
+  generator->schedule_triggers(1s, 1s);
+  std::vector<talvik_trigger_record> records(10'000);
+  records.resize(generator->read_records(records));
+  generator->read_counters(counters, {});
+  EXPECT_EQ(std::ranges::count(records, 4, &talvik_trigger_record::type), 5);
+  EXPECT_NEAR(static_cast<double>(records.size()), 5000, 250);
+  EXPECT_EQ(counters.next_event, records.size());
+  EXPECT_EQ(counters.vetoed_count, 0);
+}
+
 TEST(TriggerLoader, name_the_defect_of_a_plugin) {
   talvik_trigger_plugin_v2 plugin = get_generator_plugin();
   const auto create_device = [&] { create_trigger_device(&plugin, "", "{}", 1); };
