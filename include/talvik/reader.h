@@ -79,6 +79,8 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   /// The hardware's trigger counter disagreed with its records or with the fragments.
   static constexpr uint32_t kCountDisputed = 2048;
   static constexpr uint32_t kPlayback = 4096;  ///< Its run has played recorded events back.
+  /// The trigger node has lost times and types of its triggers.
+  static constexpr uint32_t kTimesLost = 8192;
 
   int64_t live_time_ns = 0;
   int64_t uncertain_live_time_ns = -1;  ///< The true live time may differ by this much.

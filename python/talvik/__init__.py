@@ -53,6 +53,7 @@ class QualityFlag(enum.IntFlag):
     COUNT_IS_LOWER_BOUND = 1024
     COUNT_DISPUTED = 2048
     PLAYBACK = 4096
+    TIMES_LOST = 8192
 
 
 class Event:

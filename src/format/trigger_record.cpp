@@ -73,6 +73,25 @@ std::optional<TriggerChunk> read_trigger_chunk(ByteView& input, uint64_t file_ch
   return chunk;
 }
 
+std::vector<TriggerChunk> scan_trigger_chunks(ByteView input) {
+  std::vector<TriggerChunk> chunks;
+  for (uint64_t checksum = 0; !input.empty();) {
+    if (std::optional<TriggerChunk> chunk = read_trigger_chunk(input, checksum)) {
+      checksum = chunks.emplace_back(std::move(*chunk)).checksum;
+    } else {
+      checksum = compute_crc64(input.first(1), checksum);
+      input = input.subspan(1);
+    }
+  }
+  return chunks;
+}
+
+bool ends_at_checksum(const TriggerChunk& chunk, uint64_t checksum) {
+  Bytes record;
+  return chunk.checksum == checksum ||
+         append_trigger_chunk(record, chunk, chunk.previous_checksum) == checksum;
+}
+
 void add_dead_time(std::vector<DeadTime>& totals, BusyCause cause, Duration duration) {
   const auto total = std::ranges::find(totals, cause, &DeadTime::cause);
   if (total != totals.end()) {

@@ -56,6 +56,8 @@ struct Uncertainty {
   static constexpr uint8_t kCountIsLowerBound = 1;
   /// The hardware's trigger counter disagreed with its records or with the fragments.
   static constexpr uint8_t kCountDisputed = 2;
+  /// The trigger node has lost times and types that it had recorded. No chunk has this flag.
+  static constexpr uint8_t kTimesLost = 4;
 
   Duration live_time{};      ///< The true live time may be longer or shorter by this much.
   uint64_t event_count = 0;  ///< Events without a time, which may lie in this block or in another.
@@ -147,6 +149,10 @@ uint64_t append_trigger_chunk(Bytes& output, const TriggerChunk& chunk, uint64_t
 /// before `input`.
 [[nodiscard]] std::optional<TriggerChunk> read_trigger_chunk(ByteView& input,
                                                              uint64_t file_checksum = 0);
+/// Returns the intact chunks of a file, also those after damaged bytes.
+std::vector<TriggerChunk> scan_trigger_chunks(ByteView input);
+/// True if the file had `checksum` at the end of `chunk`, even if earlier bytes are damaged now.
+bool ends_at_checksum(const TriggerChunk& chunk, uint64_t checksum);
 
 /// Returns a name such as "run-000001", which every role uses for a run's directory.
 std::string get_run_directory_name(RunNumber run);

@@ -95,13 +95,15 @@ class EntryValidator {
 
   void check_record(const TriggerProgress& progress) {
     require_open_run(progress.run);
-    const auto differs_only_in_checksum = [&](TriggerProgress pending) {
-      return std::exchange(pending.checksum, progress.checksum) != progress.checksum &&
-             encode(pending) == encode(progress);
+    const auto differs_only_by_loss = [&](TriggerProgress pending) {
+      const Bytes original = encode(pending);
+      pending.checksum = progress.checksum;
+      pending.uncertainty.flags |= progress.uncertainty.flags & Uncertainty::kTimesLost;
+      return encode(progress) != original && encode(progress) == encode(pending);
     };
     if (!progress.extends(open_block_) &&
         open_block_.get_end() == state_.pending_blocks.open.get_end() &&
-        std::ranges::any_of(state_.pending_blocks.list_blocks(), differs_only_in_checksum)) {
+        std::ranges::any_of(state_.pending_blocks.list_blocks(), differs_only_by_loss)) {
       return;
     }
     require(progress.extends(open_block_),

@@ -27,7 +27,7 @@ std::vector<TriggerProgress> PendingLuminosityBlocks::list_blocks() const {
 void PendingLuminosityBlocks::add_progress(const TriggerProgress& progress) {
   if (progress.interval.luminosity_block < open.interval.luminosity_block) {
     for (TriggerProgress& block : closed) {
-      if (block.get_end() == progress.get_end()) block.checksum = progress.checksum;
+      if (block.get_end() == progress.get_end()) block = progress;
     }
     return;
   }

@@ -171,10 +171,11 @@ class NodeProcess {
     DataServer server(disk_config, id_, &samples, /*awaits_disk_result=*/true);
     storage_server_ = &server;
     const auto create_queue = [this] { return create_disk_queue(disk_->get_open_path(), loop_); };
-    auto storage =
-        create_storage_node(config_, id_.index, draw_system_random(), transport_, create_queue,
-                            std::bind_front(&DataServer::set_archive_state, &server),
-                            [&server] { return server.get_copy_progress(); });
+    auto storage = create_storage_node(
+        config_, id_.index, draw_system_random(), transport_, create_queue,
+        std::bind_front(&DataServer::set_archive_state, &server),
+        [&server] { return server.get_copy_progress(); },
+        std::bind_front(&DataServer::request_trigger_copy, &server));
     HistogramCollector histograms(std::move(storage), transport_, create_queue);
     SampleCollector collector(histograms, transport_, samples);
     const std::jthread loss_reporter =

@@ -56,7 +56,7 @@ def check_blocks(history, run, counters):
         history.statistics["hardware_blocks"] += 1
         for name, value, tolerance in (
                 ("next_event", block["end_event"] - block["first_event"],
-                 uncertainty["uncertain_events"]),
+                 run.count_uncertain_events(block)),
                 ("dead_time", sum_dead_time([block]) + block["paused_time"], time_error),
                 ("vetoed", vetoed, veto_error + get_tolerance(vetoed + veto_error))):
             if abs(value - (last[name] - first[name])) > tolerance:

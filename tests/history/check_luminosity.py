@@ -41,7 +41,7 @@ def check_event_times(history, run, block):
     misplaced_count = sum(
         not block["start_time"] <= run.trigger_times[event] <= block["end_time"]
         for event in range(block["first_event"], block["end_event"]) if event in run.trigger_times)
-    if misplaced_count > run.get_uncertainty(block)["uncertain_events"]:
+    if misplaced_count > run.count_uncertain_events(block):
         history.report("durable_luminosity", f"block={block} has {misplaced_count} events of other "
                                              f"blocks, but only {run.get_uncertainty(block)}")
 

@@ -105,6 +105,10 @@ class Run:
     def get_uncertainty(self, block):
         return {name: self.progress.get(block["block"], {}).get(name, 0) for name in UNCERTAINTY}
 
+    def count_uncertain_events(self, block):
+        """Returns `uncertain_events` without its flag for lost times, which excuses no count."""
+        return self.get_uncertainty(block)["uncertain_events"] & ~(4 << 56)
+
     def get_correction(self, name, block_number=None):
         """Returns the value at the end of that luminosity block, or else of the run."""
         if block_number is None:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from history_checks import SECOND, UNMEASURED_REASON, has_lost_every_clock
 from raw_fragments import check_raw_copies, check_raw_fragments
 
-LOWER_BOUND, DISPUTED = 1, 2
+LOWER_BOUND, DISPUTED, TIMES_LOST = 1, 2, 4
 MASK, UNMASK = 3, 4
 
 
@@ -33,10 +33,13 @@ def check_count_flags(checker):
         has_unknown_count = has_power_loss and "stop" not in kinds[run] and "trigger" in kinds[run]
         if has_unknown_count and not flags[-1] & LOWER_BOUND:
             checker.add_violation("N1 absent_lower_bound", f"run {run} has the flags {flags}")
-        if any(flags) and not has_power_loss and not has_jump:
+        allowed_flags = (LOWER_BOUND | DISPUTED) * (has_power_loss or has_jump)
+        allowed_flags |= TIMES_LOST * any(loss.run == run for _, loss in checker.ledger["restart"])
+        if any(flag & ~allowed_flags for flag in flags):
             checker.add_violation("N1 false_count_flag", f"run {run} has the flags {flags}")
         reported = [
             block["count_is_lower_bound"] * LOWER_BOUND + block["count_disputed"] * DISPUTED
+            + block["times_lost"] * TIMES_LOST
             for block in reports.get(run, {}).get("luminosity_blocks", [])
         ]
         if run in reports and reported != flags:

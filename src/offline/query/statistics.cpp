@@ -119,6 +119,7 @@ json format_luminosity_block(const LuminositySummary& block,
   result["count_is_lower_bound"] =
       (quality.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
   result["count_disputed"] = (quality.uncertainty.flags & Uncertainty::kCountDisputed) != 0;
+  result["times_lost"] = (quality.uncertainty.flags & Uncertainty::kTimesLost) != 0;
   result["selection_errors"] = quality.selection_errors;
   result["conditions_versions"] = quality.conditions_versions;
   return result;

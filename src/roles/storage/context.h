@@ -55,6 +55,8 @@ struct Context {
   LedgerSummary ledger;      ///< Of the synced archive. Only LedgerArchive changes it.
   /// Of the entries received so far, from a failed append until `ledger` has caught up.
   std::optional<LedgerSummary> unarchived_ledger;
+  /// The ends of luminosity blocks that LedgerArchive has received, until the node passes them on.
+  std::vector<TriggerProgress> closed_blocks;
 
   /// The summary that says what is pruned, and what to repair. A full disk can archive the record
   /// of a prune only after the deletion, and a read-only one archives nothing.

@@ -22,7 +22,8 @@ class StorageNode final : public Node {
   StorageNode(const StorageSettings& settings, uint16_t index, uint64_t incarnation,
               Transport& transport, const std::function<std::unique_ptr<DiskQueue>()>& create_queue,
               ArchiveObserver observe_archive,
-              std::function<TriggerCopyProgress()> get_copy_progress)
+              std::function<TriggerCopyProgress()> get_copy_progress,
+              ClosedBlockObserver observe_closed_block)
       : context_{settings,
                  index,
                  incarnation,
@@ -35,7 +36,8 @@ class StorageNode final : public Node {
         ledger_queue_(monitor_.monitor_queue(create_queue())),
         maintenance_queue_(monitor_.monitor_queue(create_queue())),
         observe_archive_(std::move(observe_archive)),
-        get_copy_progress_(std::move(get_copy_progress)) {}
+        get_copy_progress_(std::move(get_copy_progress)),
+        observe_closed_block_(std::move(observe_closed_block)) {}
 
   void handle_connect(NodeId peer, Time /*now*/) override {
     if (peer.role == Role::kStorage) context_.peers.insert(peer.index);
@@ -105,6 +107,8 @@ class StorageNode final : public Node {
     }
     send_witnesses();
     observe_archive_(archive_.is_foreign(), context_.ledger.position.sequence);
+    for (const TriggerProgress& block : std::exchange(context_.closed_blocks, {}))
+      observe_closed_block_(block);
     if (archive_.is_foreign()) return wake_time;
     space_.add_stored_bytes(staging_.take_published_bytes());
     if (monitor_.take_loss_flag()) report_loss_();
@@ -359,6 +363,7 @@ class StorageNode final : public Node {
   std::unique_ptr<DiskQueue> maintenance_queue_;
   ArchiveObserver observe_archive_;
   std::function<TriggerCopyProgress()> get_copy_progress_;
+  ClosedBlockObserver observe_closed_block_;
 
   std::function<void()> report_loss_ = [this] {
     reconciler_.start_sweep();
@@ -397,10 +402,11 @@ namespace talvik {
 std::unique_ptr<Node> create_storage_node(
     const StorageSettings& settings, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue,
-    ArchiveObserver observe_archive, std::function<TriggerCopyProgress()> get_copy_progress) {
-  return std::make_unique<storage::StorageNode>(settings, index, incarnation, transport,
-                                                create_queue, std::move(observe_archive),
-                                                std::move(get_copy_progress));
+    ArchiveObserver observe_archive, std::function<TriggerCopyProgress()> get_copy_progress,
+    ClosedBlockObserver observe_closed_block) {
+  return std::make_unique<storage::StorageNode>(
+      settings, index, incarnation, transport, create_queue, std::move(observe_archive),
+      std::move(get_copy_progress), std::move(observe_closed_block));
 }
 
 }  // namespace talvik

@@ -135,10 +135,11 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
     run_.record.release_committed(control);
+    recorder_.start_repair();
     // A readout may yet tell a restarted manager when the run was started.
     const bool awaits_witness =
         is_start_unmeasured() && run_.start_age.get_run_time(now) < kRunStartTimeout;
-    if (!run_.driver && !awaits_witness) create_driver(now);
+    if (!run_.driver && !awaits_witness && !recorder_.needs_repair()) create_driver(now);
   } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
     spdlog::error("another trigger process has taken over run={}", run_.number);
   }
@@ -548,6 +549,7 @@ void Trigger::send_status(Time now) {
       .device_error = health_error_};
   evidence_.add_silent_sources(status.silent_sources, now);
   run_.record.fill_status(status);
+  if (recorder_.needs_repair()) status.progress.clear();  // No file has those checksums yet.
   status.totals = run_.totals.get_totals();
   if (const DeviceDriver* driver = run_.driver.get()) {
     status.run_time = driver->get_run_time(now);

@@ -167,6 +167,7 @@ class DataServer::Implementation {
   }
 
   TriggerCopyProgress get_copy_progress() const { return copier_->get_copy_progress(); }
+  void request_trigger_copy(const TriggerProgress& block) { copier_->request_copy(block); }
   void set_members(const Config& config) {
     copier_->set_members(config);
     members_ = std::make_shared<const Config>(config);
@@ -229,7 +230,7 @@ class DataServer::Implementation {
   }
 
   void copy_trigger_files() {
-    if (!find_refusal().empty() || is_erased()) return copier_->restart_scrub();
+    if (!find_refusal().empty() || is_erased()) return copier_->suspend_copies();
     copier_->update_copies();
   }
 
@@ -576,6 +577,10 @@ DataServer::~DataServer() = default;
 
 TriggerCopyProgress DataServer::get_copy_progress() const {
   return implementation_->get_copy_progress();
+}
+
+void DataServer::request_trigger_copy(const TriggerProgress& closed_block) {
+  implementation_->request_trigger_copy(closed_block);
 }
 
 void DataServer::set_members(const Config& config) { implementation_->set_members(config); }

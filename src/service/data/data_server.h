@@ -29,6 +29,8 @@ class DataServer {
   /// Only for a storage node; see TriggerRecordCopier.
   TriggerCopyProgress get_copy_progress() const;
   /// Likewise.
+  void request_trigger_copy(const TriggerProgress& closed_block);
+  /// Likewise.
   void set_members(const Config& config);
   /// Takes a DiskResult::refusal. Unless that is empty, requests for files get 503. Thread-safe.
   void set_disk_refusal(const std::string& refusal);

@@ -24,6 +24,8 @@ constexpr Duration kLogInterval = 1min;
 constexpr Duration kMinSearchInterval = 1s;
 constexpr Duration kMaxSearchInterval = 1min;
 constexpr int kSearchBackoffFactor = 20;
+// Older requests are left to `update_copies`.
+constexpr size_t kMaxRequestCount = 512;
 
 }  // namespace
 
@@ -33,7 +35,42 @@ TriggerRecordCopier::TriggerRecordCopier(Config config, NodeId node, IndexVisito
       reserved_space_(config_.storage.reserved_space),
       visit_index_(std::move(visit_index)),
       files_(open_node_directory(config_.nodes.at(node).data_directory, node.role)),
-      disk_(create_file_system(config_.nodes.at(node).data_directory)) {}
+      disk_(create_file_system(config_.nodes.at(node).data_directory)),
+      request_thread_([this, config = config_](const std::stop_token& stop_token) {
+        copy_requested_files(config, stop_token);
+      }) {}
+
+void TriggerRecordCopier::request_copy(const TriggerProgress& closed_block) {
+  if (is_suspended_) return;
+  const std::lock_guard lock(mutex_);
+  if (requests_.size() == kMaxRequestCount) requests_.pop_front();
+  requests_.push_back(closed_block);
+  request_condition_.notify_one();
+}
+
+// A restarted trigger may yet revoke the checksum. Every reader verifies a copy, so that is safe.
+void TriggerRecordCopier::copy_requested_files(const Config& config,
+                                               const std::stop_token& stop_token) {
+  NodeFilesPointer trigger;
+  while (true) {
+    std::unique_lock lock(mutex_);
+    request_condition_.wait(lock, stop_token, [this] { return !requests_.empty(); });
+    if (stop_token.stop_requested()) return;
+    const uint32_t block = requests_.front().interval.luminosity_block;
+    const TriggerIndex index{.run = requests_.front().run,
+                             .checksums = {{block, requests_.front().checksum}}};
+    requests_.pop_front();
+    lock.unlock();
+    try {
+      if (!trigger) trigger = open_cluster_source(config, stop_token).trigger;
+      check_free_space();
+      store_file(index, block, index.read_file(*trigger, block));
+    } catch (const std::runtime_error& error) {
+      log_failure(index.run, error);
+      trigger.reset();
+    }
+  }
+}
 
 void TriggerRecordCopier::set_members(const Config& config) {
   const std::lock_guard lock(mutex_);
@@ -47,7 +84,13 @@ TriggerCopyProgress TriggerRecordCopier::get_copy_progress() const {
   return progress;
 }
 
+void TriggerRecordCopier::suspend_copies() {
+  is_suspended_ = true;
+  restart_scrub();
+}
+
 void TriggerRecordCopier::update_copies() {
+  is_suspended_ = false;
   if (const std::lock_guard lock(mutex_); next_config_) {
     config_ = *std::exchange(next_config_, std::nullopt);
     trigger_.reset();
@@ -267,7 +310,9 @@ void TriggerRecordCopier::publish_progress(const LedgerSummary& summary) {
 
 void TriggerRecordCopier::store_file(const TriggerIndex& index, uint32_t block,
                                      const TriggerFile& file) {
-  if (!file.is_whole || !file.is_better_than(index.try_read_file(*files_, block))) return;
+  if (!file.is_whole && !file.is_damaged) return;
+  const std::lock_guard store_lock(store_mutex_);
+  if (!file.is_better_than(index.try_read_file(*files_, block))) return;
   next_file_size_ = file.contents->size();
   check_free_space();
   const std::string path =

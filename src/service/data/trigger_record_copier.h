@@ -1,7 +1,10 @@
 #pragma once
 
+#include <condition_variable>
+#include <deque>
 #include <future>
 #include <mutex>
+#include <thread>
 
 #include "base/disk.h"
 #include "config/config.h"
@@ -12,7 +15,8 @@ namespace talvik {
 
 /// Keeps a storage node's copy of the trigger record's final files, for the runs that are not
 /// retired. It takes them from the trigger, the latest first. Another thread asks all nodes for the
-/// files that the trigger has not supplied, so a hung storage node delays only those.
+/// files that the trigger has not supplied, so a hung storage node delays only those. A third
+/// one copies each block as soon as it has ended, whatever the other two wait for.
 class TriggerRecordCopier {
  public:
   /// Passes the index of the run to the function, unless that index is in use.
@@ -25,8 +29,11 @@ class TriggerRecordCopier {
   /// and after a storage change that leaves a node down.
   /// Call it periodically, from one thread. It logs its failures.
   void update_copies();
-  /// Makes the next `update_copies`, on the same thread, check every copy again.
-  void restart_scrub() { scrub_time_ = {}; }
+  /// Starts the copy of a block's file. If that fails, `update_copies` makes it once the file is
+  /// final. Thread-safe, and does not block.
+  void request_copy(const TriggerProgress& closed_block);
+  /// Ignores requests until the next `update_copies`, on the same thread, which checks every copy.
+  void suspend_copies();
   /// Returns the result of the latest `update_copies`. Thread-safe.
   TriggerCopyProgress get_copy_progress() const;
   /// Makes the next `update_copies` ask the storage nodes of `config`. Thread-safe.
@@ -59,6 +66,8 @@ class TriggerRecordCopier {
   /// or else the storage nodes that did not answer.
   using SearchResult = std::map<FilePosition, std::optional<std::vector<uint16_t>>>;
 
+  void restart_scrub() { scrub_time_ = {}; }
+  void copy_requested_files(const Config& config, const std::stop_token& stop_token);
   void update_runs(const Ledger& ledger);
   void update_run(const Ledger& ledger, const RunIndex& index);
   /// Creates the tasks of a stopped run from those of its ledger entries that can be read.
@@ -69,7 +78,7 @@ class TriggerRecordCopier {
   void start_search();
   void finish_search(const LedgerSummary& summary);
   void publish_progress(const LedgerSummary& summary);
-  /// Replaces the own copy if `file` is whole and better. Thread-safe.
+  /// Replaces the own copy if the ledger confirms `file`, and it is better. Thread-safe.
   void store_file(const TriggerIndex& index, uint32_t block, const TriggerFile& file);
   /// Throws std::runtime_error if a file of `next_file_size_` would leave less than half of
   /// `storage.reserved_space`, which the ledger needs. Thread-safe.
@@ -97,13 +106,19 @@ class TriggerRecordCopier {
   bool is_search_outdated_ = false;           // A node may have returned since the search began.
   Time next_search_time_;                     // For the tasks that are kLost.
   std::atomic<uint64_t> next_file_size_ = 0;  // Nonzero while a file waits for free space.
+  std::atomic<bool> is_suspended_ = true;
   std::atomic<Time> next_log_time_;
-  std::mutex disk_mutex_;  // Guards the changes of `disk_`.
+  std::mutex store_mutex_;  // Held from the comparison with the own copy to its replacement.
+  std::mutex disk_mutex_;   // Guards the changes of `disk_`.
   mutable std::mutex mutex_;
-  TriggerCopyProgress progress_;       // Guarded by `mutex_`.
-  std::optional<Config> next_config_;  // Likewise.
-  Time copy_deadline_ = kNever;        // Likewise. It voids `progress_.copied_open_run`.
-  std::future<SearchResult> search_;   // Last, because its destructor waits for the thread.
+  TriggerCopyProgress progress_;          // Guarded by `mutex_`.
+  std::optional<Config> next_config_;     // Likewise.
+  Time copy_deadline_ = kNever;           // Likewise. It voids `progress_.copied_open_run`.
+  std::deque<TriggerProgress> requests_;  // Likewise.
+  std::condition_variable_any request_condition_;
+  // Last, because their destructors wait for the threads.
+  std::future<SearchResult> search_;
+  std::jthread request_thread_;
 };
 
 }  // namespace talvik

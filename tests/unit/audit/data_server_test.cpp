@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include "base/checksum.h"
+#include "base/file_replacement.h"
 #include "base/paths.h"
+#include "base/posix_file_system.h"
 #include "fixture.h"
 #include "http/client.h"
 #include "ledger/ledger_id_file.h"
 #include "offline/reader/ledger.h"
+#include "offline/reader/local_files.h"
 #include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/data_source.h"
 #include "support/reserved_port.h"
@@ -55,6 +58,23 @@ TEST_F(DataServerTest, create_same_report_as_from_directory) {
   flip_byte(list_files("storage-1/events")[0], 4096 + 130);
   EXPECT_FALSE(create_cluster_report()["audit"]["ok"]);
   EXPECT_EQ(create_cluster_report(), create_report(directory_, {}));
+}
+
+TEST_F(DataServerTest, copy_a_block_whose_end_the_archive_does_not_have_yet) {
+  constexpr uint32_t kBlock = 99;
+  const TriggerChunk chunk{.run = 1, .interval = {kBlock}, .ends_luminosity_block = true};
+  Bytes contents;
+  const TriggerProgress block{
+      .run = 1, .interval = chunk.interval, .checksum = append_trigger_chunk(contents, chunk)};
+  const std::string path = get_trigger_record_path(1, kBlock);
+  replace_file(*create_file_system(directory_), "trigger-0/" + path, contents);
+  const std::filesystem::path copy_path = directory_ / "storage-0/triggers" / path;
+  // A request is ignored before the copier's first pass.
+  for (int attempt = 0; attempt < 3000 && !std::filesystem::exists(copy_path); ++attempt) {
+    servers_.at(kStorage).request_trigger_copy(block);
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(read_local_file(copy_path), contents);
 }
 
 TEST_F(DataServerTest, read_events_but_fail_audit_with_one_node_unreachable) {

@@ -69,6 +69,56 @@ TEST(TriggerIndex, read_only_the_chunks_that_the_checksum_covers) {
   EXPECT_EQ(file.chunks.size(), 1);
 }
 
+class DamagedFileTest : public testing::Test {
+ protected:
+  static constexpr size_t kChunkCount = 4;
+
+  /// Writes block 1, with one event in each chunk, and commits it.
+  DamagedFileTest() {
+    uint64_t checksum = 0;
+    for (uint32_t event = 0; event < kChunkCount; ++event) {
+      TriggerChunk chunk{.run = 1,
+                         .interval = {1, 1s * event, 1s * (event + 1), event, event + 1},
+                         .time_offsets = {10},
+                         .ends_luminosity_block = event + 1 == kChunkCount,
+                         .record_id = 5,
+                         .previous_checksum = event == 0 ? index.checksums.at(0) : checksum};
+      checksum = append_trigger_chunk(contents, chunk, checksum);
+    }
+    index.checksums[1] = checksum;
+  }
+
+  std::vector<EventNumber> read_events(size_t damaged_offset) const {
+    Bytes damaged = contents;
+    damaged.at(damaged_offset) ^= 1;
+    const TriggerFile file = index.parse_file(damaged, 1);
+    EXPECT_FALSE(file.is_whole || file.is_original);
+    std::vector<EventNumber> events;
+    for (const TriggerChunk& chunk : file.chunks) events.push_back(chunk.interval.first_event);
+    return events;
+  }
+
+  TriggerIndex index{.run = 1, .checksums = {{0, 77}}, .closed_block_count = 2};
+  Bytes contents;
+};
+
+TEST_F(DamagedFileTest, lose_only_the_damaged_chunk) {
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    std::vector<EventNumber> expected{0, 1, 2, 3};
+    std::erase(expected, offset * kChunkCount / contents.size());
+    EXPECT_EQ(read_events(offset), expected) << offset;
+  }
+}
+
+TEST_F(DamagedFileTest, read_no_chunk_of_another_history) {
+  ++index.checksums[1];
+  index.lost_records = {{2, 4}};
+  EXPECT_EQ(read_events(contents.size() - 1), (std::vector<EventNumber>{0, 1}));
+  EXPECT_TRUE(index.parse_file(contents, 1).chunks.empty());
+  ++index.checksums[0];
+  EXPECT_TRUE(read_events(contents.size() - 1).empty());
+}
+
 TEST(TriggerIndex, read_a_released_file_only_if_it_has_the_totals_of_the_ledger) {
   const Bytes contents = encode_chunks({kFirstChunk, kLastChunk});
   TriggerIndex index{.run = 1, .released_totals = {{0, {0, 0s, 2s, 0, 3}}}};

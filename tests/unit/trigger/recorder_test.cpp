@@ -30,13 +30,15 @@ size_t count_times(const RecoveredRecord& record) {
 class RecorderTest : public testing::Test {
  protected:
   /// Restarts the recorder after a power loss, as the successor of the process `incarnation`.
-  RecoveredRecord open_run() {
+  RecoveredRecord open_run(bool is_claim_committed = true) {
     disk.lose_power();
     RecoveredRecord record;
     recorder.emplace(queue, [this](const TriggerChunk& chunk, Time) { synced.push_back(chunk); });
     recorder->open_run({1, ledger, incarnation, incarnation + 1, run_id},
                        [&](const RecoveredRecord& read, Time) { record = read; });
     ++incarnation;
+    run_jobs();
+    if (is_claim_committed) recorder->start_repair();
     run_jobs();
     synced = record.chunks;
     return record;
@@ -235,6 +237,21 @@ TEST_F(RecorderTest, change_no_file_for_the_status_of_an_outdated_manager) {
   EXPECT_TRUE(open_run().is_missing);
   ledger = latest;
   EXPECT_EQ(count_times(open_run()), 8);
+}
+
+TEST_F(RecorderTest, repair_no_closed_block_for_the_status_of_an_outdated_manager) {
+  open_run();
+  write_chunks(0, 1);
+  commit_chunks();
+  const PendingLuminosityBlocks outdated = ledger;
+  write_chunks(1, 10);
+  commit_chunks();
+  damage_chunk(3);
+  const PendingLuminosityBlocks latest = std::exchange(ledger, outdated);
+  open_run(/*is_claim_committed=*/false);
+  --incarnation;
+  EXPECT_EQ(compute_crc64(disk.get_files().at(get_trigger_record_path(1, 1))->contents),
+            latest.closed.at(1).checksum);
 }
 
 TEST_F(RecorderTest, adopt_no_record_of_a_lost_run_with_the_same_number) {

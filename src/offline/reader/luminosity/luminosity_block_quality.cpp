@@ -205,6 +205,7 @@ uint32_t compute_quality_flags(const LuminosityBlockView& block,
   if ((uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0)
     flags |= Details::kCountIsLowerBound;
   if ((uncertainty.flags & Uncertainty::kCountDisputed) != 0) flags |= Details::kCountDisputed;
+  if ((uncertainty.flags & Uncertainty::kTimesLost) != 0) flags |= Details::kTimesLost;
   if (exceeds_share(uncertainty.event_count, conditions.max_uncertain_fraction, interval) ||
       uncertainty.live_time > conditions.max_uncertain_fraction * active_time) {
     flags |= Details::kUncertain;

@@ -37,6 +37,53 @@ bool has_totals(const TriggerFile& file, const TriggerInterval& totals) {
          sum_dead_times(sum.dead_times) == sum_dead_times(totals.dead_times);
 }
 
+bool belongs_to_block(const TriggerChunk& chunk, RunNumber run, uint32_t block) {
+  return chunk.run == run && chunk.interval.luminosity_block == block && is_consistent(chunk);
+}
+
+/// Returns the event below which a file that begins with `first` is of the committed history. A
+/// change of the trigger's disk starts another history, and declares a loss.
+EventNumber find_confirmed_end(const TriggerIndex& index, const TriggerChunk& first) {
+  const uint32_t block = first.interval.luminosity_block;
+  const auto previous = index.checksums.find(block - 1);
+  // TriggerState::run_id is the time of the start, unless the wall clock has stepped back.
+  const bool is_linked =
+      block == 0 ? first.record_id >> 32 == static_cast<uint32_t>(index.start_unix_time_ns) &&
+                       first.record_id != 0
+                 : previous != index.checksums.end() && first.previous_checksum == previous->second;
+  if (!is_linked || block >= index.closed_block_count) return 0;
+  EventNumber end_event = UINT64_MAX;
+  for (const EventInterval lost : index.lost_records) {
+    if (lost.end >= first.interval.first_event) end_event = std::min(end_event, lost.first);
+  }
+  return end_event;
+}
+
+/// Returns the intact chunks of a damaged file that the ledger confirms. A file never holds two
+/// histories, so one chunk with the committed checksum confirms all earlier ones.
+std::vector<TriggerChunk> salvage_chunks(const TriggerIndex& index, ByteView contents,
+                                         uint32_t block) {
+  std::vector<TriggerChunk> chunks;
+  for (TriggerChunk& chunk : scan_trigger_chunks(contents)) {
+    if (!belongs_to_block(chunk, index.run, block) ||
+        (!chunks.empty() && chunk.interval.first_event < chunks.back().interval.end_event)) {
+      return {};
+    }
+    if (ends_at_checksum(chunks.emplace_back(std::move(chunk)), index.checksums.at(block)))
+      return chunks;
+  }
+  const EventNumber end_event = chunks.empty() ? 0 : find_confirmed_end(index, chunks.front());
+  std::erase_if(chunks, [&](const TriggerChunk& chunk) {
+    return chunk.interval.first_event >= end_event || chunk.interval.end_event > end_event;
+  });
+  return chunks;
+}
+
+void add_declared_loss(TriggerIndex& index, const TriggerRestart& restart) {
+  if (restart.is_record_lost)
+    index.lost_records.push_back({restart.recorded_end, restart.possible_end});
+}
+
 /// Adds the origin, and the totals of the `blocks` that have no checksum.
 void complete_index(TriggerIndex& index, const Ledger& ledger,
                     const std::vector<LuminositySummary>& blocks,
@@ -45,6 +92,7 @@ void complete_index(TriggerIndex& index, const Ledger& ledger,
     const uint32_t number = block.interval.luminosity_block;
     if (!index.checksums.contains(number)) index.released_totals[number] = block.interval;
   }
+  index.closed_block_count = blocks.size();
   index.origin.ledger_id = ledger.get_summary().ledger_id;
   if (index.checksums.contains(0)) return;
   // No earlier release writes to the ledger after the first checksum.
@@ -72,10 +120,7 @@ TriggerFile TriggerIndex::parse_file(std::optional<Bytes> contents, uint32_t blo
   for (uint64_t checksum = 0; !input.empty() && !file.is_original;) {
     ByteView rest = input;
     std::optional<TriggerChunk> chunk = read_trigger_chunk(rest, checksum);
-    if (!chunk || chunk->run != run || chunk->interval.luminosity_block != block ||
-        !is_consistent(*chunk)) {
-      break;
-    }
+    if (!chunk || !belongs_to_block(*chunk, run, block)) break;
     input = rest;
     checksum = file.chunks.emplace_back(std::move(*chunk)).checksum;
     file.is_original = expected != checksums.end() && checksum == expected->second;
@@ -85,6 +130,13 @@ TriggerFile TriggerIndex::parse_file(std::optional<Bytes> contents, uint32_t blo
   if (file.is_original) {
     file.contents->resize(file.contents->size() - input.size());
     return file;
+  }
+  if (expected != checksums.end() && !input.empty()) {
+    std::vector<TriggerChunk> chunks = salvage_chunks(*this, *file.contents, block);
+    const bool is_damaged = !chunks.empty();
+    return {.contents = std::move(file.contents),
+            .chunks = std::move(chunks),
+            .is_damaged = is_damaged};
   }
   const bool is_released =
       checksums.empty() ||
@@ -112,7 +164,8 @@ TriggerFile TriggerIndex::try_read_file(const NodeFiles& node, uint32_t block) c
 
 TriggerIndex create_trigger_index(const Ledger& ledger, const RunIndex& run,
                                   const TriggerIndex* earlier) {
-  TriggerIndex index{run.start.run};
+  TriggerIndex index{.run = run.start.run, .start_unix_time_ns = run.start.unix_time_ns};
+  for (const TriggerRestart& restart : run.trigger_restarts) add_declared_loss(index, restart);
   const std::vector<uint64_t>& checksums = run.trigger_details.checksums;
   for (uint32_t block = 0; block < checksums.size(); ++block) {
     if (checksums[block] != 0) index.checksums[block] = checksums[block];
@@ -125,10 +178,11 @@ TriggerIndex read_trigger_index(const Ledger& ledger, RunNumber run) {
   if (ledger.is_retired(run)) return create_trigger_index(ledger, ledger.read_run_index(run));
   if (const std::optional<RunIndex> summary = ledger.read_stored_summary(run))
     return create_trigger_index(ledger, *summary);
-  TriggerIndex index{run};
+  const RunIndex header = ledger.read_run_header(run, 0);
+  TriggerIndex index{.run = run, .start_unix_time_ns = header.start.unix_time_ns};
   std::vector<LuminositySummary> blocks;
   ErrorList errors;  // The reader of the outcomes reports them.
-  LedgerCursor cursor(ledger, ledger.read_run_header(run, 0).start_sequence);
+  LedgerCursor cursor(ledger, header.start_sequence);
   bool is_stopped = false;
   while (!is_stopped && cursor.get_next_sequence() <= ledger.get_summary().position.sequence) {
     const LedgerEntry entry = cursor.read_entry_or_skip(errors).value_or(LedgerEntry{});
@@ -138,6 +192,8 @@ TriggerIndex read_trigger_index(const Ledger& ledger, RunNumber run) {
         index.checksums[progress->interval.luminosity_block] = progress->checksum;
       const auto* block = std::get_if<LuminosityBlock>(&record);
       if (block != nullptr && block->run == run) blocks.push_back({block->interval});
+      const auto* restart = std::get_if<TriggerRestart>(&record);
+      if (restart != nullptr && restart->run == run) add_declared_loss(index, *restart);
       const auto* change = std::get_if<RunStateChange>(&record);
       is_stopped |= change != nullptr && change->run >= run && change->state == RunState::kStopped;
     }

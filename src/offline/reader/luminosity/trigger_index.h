@@ -13,6 +13,7 @@ struct TriggerFile {
   /// No other file has more times: it has the committed checksum, or it is a whole file of an
   /// earlier release in which no chunk stands for lost ones.
   bool is_original = false;
+  bool is_damaged = false;  ///< `chunks` are the intact ones of a damaged file, and may have gaps.
   /// The storage nodes whose copies could not be read. Empty if `is_original`.
   std::vector<uint16_t> failed_nodes;
 
@@ -27,6 +28,10 @@ struct TriggerIndex {
   std::map<uint32_t, uint64_t> checksums;
   /// The totals of the closed blocks that have no checksum.
   std::map<uint32_t, TriggerInterval> released_totals;
+  // These confirm a file whose last committed chunk is damaged.
+  uint32_t closed_block_count = 0;
+  int64_t start_unix_time_ns = 0;           ///< Of the RunStart.
+  std::vector<EventInterval> lost_records;  ///< That a TriggerRestart has declared.
 
   /// Returns the highest luminosity block that has either, plus 1.
   uint32_t count_blocks() const;

@@ -57,9 +57,11 @@ bool TriggerStream::read_next_block() {
     if (std::optional<TriggerChunk> replacement = loss_handler_(block)) {
       chunks_ = {std::move(*replacement)};
       closed = true;
+      file.is_damaged = false;
     }
   }
   for (const TriggerChunk& chunk : chunks_) {
+    if (file.is_damaged) previous_.reset();
     check_continuity(chunk);
     if (observer_) observer_(chunk);
   }

@@ -45,20 +45,30 @@ void collect_luminosity_blocks(const LedgerState& ledger, std::vector<LedgerReco
   }
 }
 
-// A lost file may return, and a damaged one may have a copy, but their triggers that were never
-// sent get other stamps. No file has the incarnation as its checksum. A decided event shows that
-// all earlier triggers were sent.
-void revoke_checksums(const LedgerState& ledger, const TriggerStatus& trigger,
-                      std::vector<LedgerRecord>& records) {
+bool has_unreadable_event(const TriggerStatus& trigger, EventInterval events) {
+  return std::ranges::any_of(trigger.unreadable_records, [&](EventInterval unreadable) {
+    return std::max(unreadable.first, events.first) < std::min(unreadable.end, events.end);
+  });
+}
+
+// Repeats the progress of the blocks whose files the claimant lacks, with their marks. It marks the
+// open block itself. A lost file may return, and a damaged one may have a copy, but the software
+// triggers that were never sent get other stamps. No file has the incarnation as its checksum. A
+// decided event shows that all earlier triggers were sent.
+void collect_lost_blocks(const LedgerState& ledger, const TriggerStatus& trigger,
+                         std::vector<LedgerRecord>& records) {
   for (TriggerProgress& block : ledger.pending_blocks.list_blocks()) {
-    const EventNumber first_unsent = std::max(block.interval.first_event, ledger.get_decided_end());
-    const bool is_damaged = std::ranges::any_of(trigger.unreadable_records, [&](auto events) {
-      return std::max(events.first, first_unsent) < std::min(events.end, block.interval.end_event);
-    });
-    const bool is_lost =
-        trigger.claim->is_record_missing && block.interval.end_event > ledger.get_decided_end();
-    block.checksum = trigger.incarnation;
-    if (is_damaged || is_lost) records.emplace_back(block);
+    const EventInterval events{block.interval.first_event, block.interval.end_event};
+    const EventNumber decided_end = ledger.get_decided_end();
+    const bool is_revoked =
+        trigger.claim->is_software &&
+        (has_unreadable_event(trigger, {std::max(events.first, decided_end), events.end}) ||
+         (trigger.claim->is_record_missing && events.end > decided_end));
+    const bool has_lost_times = (block.uncertainty.flags & Uncertainty::kTimesLost) == 0 &&
+                                has_unreadable_event(trigger, events);
+    if (is_revoked) block.checksum = trigger.incarnation;
+    if (has_lost_times) block.uncertainty.flags |= Uncertainty::kTimesLost;
+    if (is_revoked || has_lost_times) records.emplace_back(block);
   }
 }
 
@@ -84,7 +94,7 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
     records.emplace_back(
         declare_loss(ledger.run, {recorded_end, std::max(recorded_end, previous.issued_end)}));
   }
-  if (claim->is_software) revoke_checksums(ledger, trigger, records);
+  collect_lost_blocks(ledger, trigger, records);
   const std::span progress = find_new_progress(ledger, trigger);
   records.insert(records.end(), progress.begin(), progress.end());
   const EventNumber issued_end = get_issued_end(ledger, progress);

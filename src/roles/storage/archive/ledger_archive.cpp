@@ -234,6 +234,11 @@ void LedgerArchive::accept_buffered_entries() {
     is_continued_ = true;
     received_ = advance_position(received_, encoded);
     add_unarchived_entry(*entry, encoded);
+    for (const LedgerRecord& record : entry->records) {
+      const auto* block = std::get_if<TriggerProgress>(&record);
+      if (block != nullptr && block->ends_luminosity_block)
+        context_.closed_blocks.push_back(*block);
+    }
     if (unsynced_.size() < kMaxUnsyncedEntries) {
       unsynced_.push_back({std::move(encoded), std::move(*entry)});
     }

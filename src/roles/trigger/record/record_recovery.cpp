@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/file_replacement.h"
 #include "format/released_lineage.h"
 #include "roles/trigger/record/record_repair.h"
@@ -14,20 +13,6 @@ namespace {
 
 Bytes read_contents(FileSystem& file_system, const std::string& path) {
   return read_range(*file_system.open_file(path), 0, UINT64_MAX);
-}
-
-/// Returns the intact chunks, also those after damaged bytes.
-std::vector<TriggerChunk> scan_chunks(ByteView input) {
-  std::vector<TriggerChunk> chunks;
-  for (uint64_t checksum = 0; !input.empty();) {
-    if (std::optional<TriggerChunk> chunk = read_trigger_chunk(input, checksum)) {
-      checksum = chunks.emplace_back(std::move(*chunk)).checksum;
-    } else {
-      checksum = compute_crc64(input.first(1), checksum);
-      input = input.subspan(1);
-    }
-  }
-  return chunks;
 }
 
 /// Returns the file of `chunks`, and sets their checksums to those in that file.
@@ -46,19 +31,16 @@ void write_contents(FileSystem& file_system, const std::string& path, ByteView c
   file->sync();
 }
 
-// Valid records may be only in the page cache, even after a failed sync, so all are written again.
-// A file in which records move is replaced atomically.
-void write_file(FileSystem& file_system, const std::string& path, ByteView records) {
+/// True if the file begins with `records`, and has no further intact chunk.
+bool has_only_records(FileSystem& file_system, const std::string& path, ByteView records) {
   const Bytes contents = read_contents(file_system, path);
-  const bool is_prefix = std::ranges::mismatch(records, contents).in1 == records.end();
-  (is_prefix ? write_contents : replace_file)(file_system, path, records);
+  return std::ranges::mismatch(records, contents).in1 == records.end() &&
+         scan_trigger_chunks(ByteView(contents).subspan(records.size())).empty();
 }
 
 /// True if `chunk` ends or begins at `checksum`, even if earlier bytes of its file are damaged.
 bool has_checksum(const TriggerChunk& chunk, uint64_t checksum) {
-  Bytes record;
-  return chunk.checksum == checksum || chunk.previous_checksum == checksum ||
-         append_trigger_chunk(record, chunk, chunk.previous_checksum) == checksum;
+  return ends_at_checksum(chunk, checksum) || chunk.previous_checksum == checksum;
 }
 
 /// The files of one run.
@@ -77,7 +59,7 @@ class RunFiles {
     return has_file(get_trigger_record_path(origin_.run, block));
   }
   std::vector<TriggerChunk> read_chunks(uint32_t block) const {
-    return scan_chunks(read_file(get_trigger_record_path(origin_.run, block)));
+    return scan_trigger_chunks(read_file(get_trigger_record_path(origin_.run, block)));
   }
 
   /// True if the file with `chunks` is of the history in which `progress` was committed.
@@ -128,6 +110,12 @@ void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin
   file_system.sync_directory(directory);
 }
 
+void write_repaired_files(FileSystem& file_system, RunNumber run,
+                          const std::map<uint32_t, Bytes>& files) {
+  for (const auto& [block, contents] : files)
+    replace_file(file_system, get_trigger_record_path(run, block), contents);
+}
+
 RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin) {
   const std::string directory = get_run_directory_name(origin.run);
   const bool had_directory = std::ranges::binary_search(file_system.list_directory(""), directory);
@@ -156,9 +144,9 @@ RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& orig
        std::ranges::count(open_chunks, origin.get_record_id(origin.previous_incarnation),
                           &TriggerChunk::record_id) > 0);
   // After this process has claimed the run, a released lineage no longer confirms the file.
-  if (is_committed && open.checksum == 0 && !open_chunks.empty() &&
-      std::ranges::none_of(open_chunks, &TriggerChunk::record_id))
-    open_chunks.front().record_id = origin.get_record_id(0);
+  const bool is_released = is_committed && open.checksum == 0 && !open_chunks.empty() &&
+                           std::ranges::none_of(open_chunks, &TriggerChunk::record_id);
+  if (is_released) open_chunks.front().record_id = origin.get_record_id(0);
   const bool is_unused = had_directory && files.count_blocks() == (files.has_block(0) ? 1 : 0) &&
                          open_chunks.empty() && open_block == 0 &&
                          open.get_end() == get_start_position(open.interval);
@@ -185,10 +173,16 @@ RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& orig
         if (get_end_position(last.interval, last.ends_luminosity_block) > open.get_end())
           end.previous_checksum = last.checksum;
       }
-      if (is_continued) {
-        write_file(file_system, get_trigger_record_path(origin.run, block), contents);
-      } else {
+      const std::string path = get_trigger_record_path(origin.run, block);
+      if (!is_continued) {
         end.replacement = std::move(contents);
+      } else if (has_only_records(file_system, path, contents)) {
+        // Valid records may be only in the page cache, even after a failed sync.
+        write_contents(file_system, path, contents);
+      } else if (is_released && block == open_block) {
+        replace_file(file_system, path, contents);
+      } else {
+        record.repaired_files[block] = std::move(contents);
       }
     }
     std::ranges::move(block_chunks, std::back_inserter(record.chunks));

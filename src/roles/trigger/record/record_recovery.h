@@ -2,6 +2,8 @@
 // have a committed checksum are continued; see journal/trigger-checksums.md.
 #pragma once
 
+#include <map>
+
 #include "base/disk.h"
 #include "ledger/trigger_progress.h"
 
@@ -38,11 +40,19 @@ struct RecoveredRecord {
   std::vector<TriggerChunk> chunks;
   bool is_missing = false;  ///< The disk lacks the record that the ledger has committed.
   RecordEnd end;
+  /// By luminosity block: the contents of the files in which `chunks` differ from those on the
+  /// disk. An outdated manager takes closed files for open ones, so write them only after the
+  /// claim.
+  std::map<uint32_t, Bytes> repaired_files;
 };
 
-/// Cuts off a torn last chunk, keeps every intact one, and syncs the result. It changes no file of
-/// another history, because `origin` may be from an outdated manager. Throws std::system_error.
+/// Cuts off a torn last chunk, keeps every intact one, and syncs the result. It changes no intact
+/// chunk, because `origin` may be from an outdated manager. Throws std::system_error.
 RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin);
+
+/// Writes RecoveredRecord::repaired_files, each atomically. Throws std::system_error.
+void write_repaired_files(FileSystem& file_system, RunNumber run,
+                          const std::map<uint32_t, Bytes>& files);
 
 /// Renames the files from the ledger's open block on. They keep times that exist nowhere else.
 void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin);

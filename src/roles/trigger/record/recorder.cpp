@@ -47,6 +47,7 @@ struct Recorder::Files {
   RecordEnd end;
   std::unique_ptr<File> file;  // Of `end.luminosity_block`.
   bool are_renamed = false;
+  std::map<uint32_t, Bytes> repaired_files;  // Not yet written.
 
   // After a failure, the next call writes the same record, or a longer one, at the same offset.
   void write_chunk(FileSystem& file_system, TriggerChunk& chunk) {
@@ -83,16 +84,23 @@ void Recorder::open_run(const RecordOrigin& origin, ReadCallback on_read) {
   on_read_ = std::move(on_read);
   files_ = std::make_shared<Files>(Files{origin});
   unwritten_.clear();
+  repair_state_ = RepairState::kDone;
+}
+
+void Recorder::start_repair() {
+  if (needs_repair()) repair_state_ = RepairState::kStarted;
 }
 
 void Recorder::append(TriggerChunk chunk) { unwritten_.push_back(std::move(chunk)); }
 
 void Recorder::advance(Time now) {
   if (now >= space_query_time_) submit_space_query();
-  if (has_job_ || now < retry_time_ || (!on_read_ && unwritten_.empty())) return;
+  const bool is_repairing = repair_state_ == RepairState::kStarted;
+  if (has_job_ || now < retry_time_ || (!on_read_ && !is_repairing && unwritten_.empty())) return;
   has_job_ = true;
   if (!wait_start_) wait_start_ = now;
-  on_read_ ? submit_read() : submit_write();
+  if (on_read_) return submit_read();
+  is_repairing ? submit_repair() : submit_write();
 }
 
 Duration Recorder::get_wait_time(Time now) const { return now - wait_start_.value_or(now); }
@@ -114,9 +122,23 @@ void Recorder::submit_read() {
       [files = files_, record](FileSystem& file_system) {
         *record = recover_record(file_system, files->origin);
         files->end = record->end;
+        files->repaired_files = std::move(record->repaired_files);
       },
       [this, files = files_, record](std::error_code error, Time now) {
-        if (finish_job(*files, error, now)) std::exchange(on_read_, nullptr)(*record, now);
+        if (!finish_job(*files, error, now)) return;
+        if (!files->repaired_files.empty()) repair_state_ = RepairState::kAwaitsClaim;
+        std::exchange(on_read_, nullptr)(*record, now);
+      });
+}
+
+void Recorder::submit_repair() {
+  disk_.submit(
+      [files = files_](FileSystem& file_system) {
+        write_repaired_files(file_system, files->origin.run, files->repaired_files);
+        files->repaired_files.clear();
+      },
+      [this, files = files_](std::error_code error, Time now) {
+        if (finish_job(*files, error, now)) repair_state_ = RepairState::kDone;
       });
 }
 

@@ -20,6 +20,11 @@ class Recorder {
   /// Switches to the run and drops the chunks that are not yet written. `on_read` receives the
   /// result of `recover_record`. No chunk may be appended before then.
   void open_run(const RecordOrigin& origin, ReadCallback on_read);
+  /// True until the disk has the chunks that `on_read` has received.
+  bool needs_repair() const { return repair_state_ != RepairState::kDone; }
+  /// Lets `advance` write the repaired files, once the ledger has confirmed the origin. No chunk
+  /// may be appended while `needs_repair`.
+  void start_repair();
   void append(TriggerChunk chunk);
   /// Starts the next disk job, if any is due. A failed job is repeated.
   void advance(Time now);
@@ -31,8 +36,11 @@ class Recorder {
 
  private:
   struct Files;
+  enum class RepairState : uint8_t { kDone, kAwaitsClaim, kStarted };
+
   void submit_space_query();
   void submit_read();
+  void submit_repair();
   void submit_write();
   bool finish_job(const Files& files, std::error_code error, Time now);
 
@@ -41,6 +49,7 @@ class Recorder {
   ReadCallback on_read_;          // Set until the run has been read.
   std::shared_ptr<Files> files_;  // Used only by disk jobs.
   std::deque<TriggerChunk> unwritten_;
+  RepairState repair_state_ = RepairState::kDone;
   bool has_job_ = false;
   std::optional<Time> wait_start_;
   Time retry_time_;

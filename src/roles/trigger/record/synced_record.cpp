@@ -26,6 +26,8 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
   TriggerProgress progress = blocks_.open;
   progress.interval.extend(interval);
   progress.uncertainty += chunk.uncertainty;
+  if (chunk.replaces_damage && interval.first_event < interval.end_event)
+    progress.uncertainty.flags |= Uncertainty::kTimesLost;
   if (interval.end_time > interval.start_time) progress.ends_in_pause = interval.paused_time > 0ns;
   progress.ends_luminosity_block = chunk.ends_luminosity_block;
   progress.ends_run = chunk.ends_run;
@@ -36,7 +38,10 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
 }
 
 void SyncedRecord::adopt_progress(const TriggerProgress& committed) {
-  if (committed.get_end() == blocks_.open.get_end()) blocks_ = {.open = committed};
+  if (committed.get_end() != blocks_.open.get_end()) return;
+  const uint8_t loss_flag = blocks_.open.uncertainty.flags & Uncertainty::kTimesLost;
+  blocks_ = {.open = committed};
+  blocks_.open.uncertainty.flags |= loss_flag;
 }
 
 void SyncedRecord::release_committed(const TriggerControl& control) {
