@@ -41,7 +41,9 @@ struct FragmentEvidence {
   bool is_full = false;            ///< Further fragments may wait in the front end.
   std::vector<int64_t> stamps_ns;  ///< Of the held fragment of each requested event, or kNoStamp.
   std::array<FragmentStamp, 4> latest_fragments;  ///< The last ones to arrive, held or not.
-  TALVIK_FIELDS(run, known_end, receives_every_trigger, is_full, stamps_ns, latest_fragments)
+  FragmentStamp known_trigger;  ///< The last one below `known_end` whose time the readout knows.
+  TALVIK_FIELDS(run, known_end, receives_every_trigger, is_full, stamps_ns, latest_fragments,
+                known_trigger)
 
   int64_t get_stamp_ns(size_t index) const {
     return index < stamps_ns.size() ? stamps_ns[index] : kNoStamp;

@@ -1138,15 +1138,7 @@ TEST_P(EvidenceRace, ContinueRunIfDisputedEventsUseAllCredit) {
   finish_marked_run();
 }
 
-INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
-
-// A known issue: once the driver has counted an event without a stamp, it counts no later one.
-class StamplessEventRace : public EvidenceRace {
- protected:
-  void TearDown() override { EXPECT_NONFATAL_FAILURE(Race::TearDown(), "and omits event="); }
-};
-
-TEST_P(StamplessEventRace, CountAgreedEventsAfterAnnouncedOneWithoutFragment) {
+TEST_P(EvidenceRace, CountAgreedEventsAfterAnnouncedOneWithoutFragment) {
   start_cluster({"cluster.readouts=2", "manager.source_timeout=5s"}, {.has_trigger_types = true},
                 HardwareSettings{});
   delay_trigger_reports();
@@ -1165,7 +1157,7 @@ TEST_P(StamplessEventRace, CountAgreedEventsAfterAnnouncedOneWithoutFragment) {
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
 }
 
-INSTANTIATE_TEST_SUITE_P(Timing, StamplessEventRace, testing::Range<uint64_t>(0, 5));
+INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
 }  // namespace
 }  // namespace talvik::simulation

@@ -40,6 +40,11 @@ void EvidenceServer::start_run(RunNumber run) {
   run_ = run;
   announced_ = {};
   known_end_ = 0;
+  known_trigger_ = {};
+}
+
+void EvidenceServer::add_known_trigger(EventNumber event, Duration time) {
+  if (event >= known_trigger_.event) known_trigger_ = {event, time.count()};
 }
 
 void EvidenceServer::add_announcement(EventNumber first_event, std::span<const Duration> times,
@@ -51,10 +56,13 @@ void EvidenceServer::add_announcement(EventNumber first_event, std::span<const D
                        .times = {times.begin(), times.end()},
                        .types = {types.begin(), types.end()}});
   known_end_ = std::max(known_end_, announced_.get_events().end);
+  if (!times.empty()) add_known_trigger(first_event + times.size() - 1, times.back());
 }
 
 void EvidenceServer::release_events(const ManagerStatus& status) {
   known_end_ = std::max(known_end_, status.fired_end);
+  if (status.last_stamp && status.fired_end > 0)
+    add_known_trigger(status.fired_end - 1, *status.last_stamp);
   announced_.release_below(status.decided_below);
   announced_.release_overtaking_events(status.released);
 }
@@ -83,6 +91,7 @@ void EvidenceServer::send_announcements(const AnnouncementRequest& request) {
 void EvidenceServer::send_evidence(const EvidenceRequest& request, const FragmentBuffer* buffer,
                                    bool is_partial, Time now) {
   FragmentEvidence evidence{.run = request.run, .known_end = request.run == run_ ? known_end_ : 0};
+  if (request.run == run_) evidence.known_trigger = known_trigger_;
   if (buffer != nullptr) {
     evidence.receives_every_trigger = !is_partial && !buffer->expects_gaps(now);
     evidence.is_full = buffer->is_full();

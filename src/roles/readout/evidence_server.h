@@ -31,10 +31,13 @@ class EvidenceServer {
                      Time now);
 
  private:
+  void add_known_trigger(EventNumber event, Duration time);
+
   Transport& transport_;
   RunNumber run_ = 0;
   TriggerWindow announced_;
   EventNumber known_end_ = 0;
+  FragmentStamp known_trigger_;
 };
 
 }  // namespace talvik

@@ -59,7 +59,7 @@ class ReadingCheckerTest : public testing::Test {
   /// The process stalls for `stall` between reading its own clock and the counters.
   void poll_hardware(Duration stall = {}) {
     hardware.run_for(stall);
-    records.read_records(hardware, accepted, now);
+    records.read_records(hardware, accepted, hardware.counters, now);
     talvik_trigger_counters counters = hardware.counters;
     counters.time_ns += time_error.count();
     counters.clock_ns += clock_error.count();

@@ -109,12 +109,6 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause ca
   const Duration stop_time = has_missed_stop || was_device_paused
                                  ? std::clamp(pauses.stop_time, inactive.start, inactive.end)
                                  : inactive.end;
-  const bool is_late =
-      has_missed_stop || std::ranges::any_of(pauses.pauses, [&](const TimeInterval& pause) {
-        return pause.start < inactive.end && pause.end > inactive.start &&
-               has_missed_command(pause.start);
-      });
-  const bool follows_late_chunk = std::exchange(was_late_, is_late);
   const Duration paused_time =
       pauses.sum_paused_time({inactive.start, stop_time}) + (inactive.end - stop_time);
   Duration change = std::min(paused_time - interval.paused_time, dead_time);
@@ -124,8 +118,7 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause ca
   if (change > 0ns) {
     remove_dead_time(interval, change);
     interval.paused_time += change;
-    if (is_late || follows_late_chunk)
-      exclude_vetoes(waiting_.front(), to_seconds(change) / to_seconds(dead_time));
+    exclude_vetoes(waiting_.front(), to_seconds(change) / to_seconds(dead_time));
   } else if (change < -kMaxClockJitter && !is_software_) {
     interval.paused_time += change;
     add_dead_time(interval.dead_times, cause, -change);  // The resume came late.

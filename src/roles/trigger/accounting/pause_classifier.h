@@ -71,7 +71,6 @@ class PauseClassifier {
   // The dead time since the start or a pause, until a trigger or veto shows that the device counts.
   std::optional<Duration> enabling_time_ = 0ns;
   uint64_t uncertain_veto_end_ = 0;  // The open block's uncertainty has the device's lower vetoes.
-  bool was_late_ = false;            // The last chunk was paused time that the device had missed.
 };
 
 }  // namespace talvik

@@ -84,7 +84,7 @@ int DeviceDriver::read_counters(talvik_trigger_counters& counters, Time now) {
   const int result = device_.read_counters(counters, now);
   if (result == TALVIK_OK) {
     latest_counters_ = counters;
-    records_.read_records(device_, builder_.get_counters(), now);
+    records_.read_records(device_, builder_.get_counters(), counters, now);
   } else if (result != TALVIK_PENDING && result != TALVIK_NO_RUN) {
     reading_errors_.add_error(fmt::format("read_counters returned {}", result), now);
   }

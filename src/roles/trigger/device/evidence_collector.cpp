@@ -97,6 +97,11 @@ std::optional<TailEvidence> EvidenceCollector::check_tail(CountedTriggers counte
   std::vector<const FragmentEvidence*> answers;
   for (const Link& link : links_) {
     result.known_end = std::max(result.known_end, link.evidence.known_end);
+    if (const auto [event, stamp_ns] = link.evidence.known_trigger;
+        stamp_ns != kNoStamp && event >= result.stamped.end_event &&
+        event < link.evidence.known_end) {
+      result.stamped = {event + 1, stamp_ns};
+    }
     if (!link.is_required) continue;
     const std::optional<Request>& request = link.answered_request;
     if (!request || request->time < min_time || request->events != events) return std::nullopt;
@@ -105,6 +110,29 @@ std::optional<TailEvidence> EvidenceCollector::check_tail(CountedTriggers counte
   }
   result.agreed = find_agreed_end(answers, counted, max_stamp_ns);
   return result;
+}
+
+Agreement EvidenceCollector::find_uncounted_triggers(CountedTriggers counted,
+                                                     int64_t max_stamp_ns) const {
+  const auto is_uncounted = [&](FragmentStamp fragment) {
+    return fragment.event >= counted.end_event && fragment.stamp_ns > counted.stamp_ns &&
+           fragment.stamp_ns <= max_stamp_ns;
+  };
+  bool has_witness = false;
+  bool has_dissent = false;
+  for (const Link& link : links_) {
+    if (!link.is_required) continue;
+    const FragmentEvidence& evidence = link.evidence;
+    const std::optional<Request>& request = link.answered_request;
+    if (request && (is_uncounted({request->events.first, evidence.get_stamp_ns(0)}) ||
+                    std::ranges::any_of(evidence.latest_fragments, is_uncounted))) {
+      has_witness = true;
+    } else if (!request || evidence.receives_every_trigger) {
+      has_dissent = true;
+    }
+  }
+  if (!has_witness) return Agreement::kNone;
+  return has_dissent ? Agreement::kSome : Agreement::kAll;
 }
 
 void EvidenceCollector::add_silent_sources(std::vector<SourceId>& sources, Time now) const {

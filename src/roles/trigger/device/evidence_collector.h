@@ -29,8 +29,12 @@ struct UnrecordedCount {
 struct TailEvidence {
   CountedTriggers agreed;
   EventNumber known_end = 0;      ///< A trigger process has counted the lower events.
+  CountedTriggers stamped;        ///< The most of those whose last one has a known stamp.
   bool has_full_readout = false;  ///< Further fragments may wait in its front end.
 };
+
+/// How many of the required readouts show something. kAll omits those that may miss triggers.
+enum class Agreement : uint8_t { kNone, kSome, kAll };
 
 /// Asks the readouts for their fragments' event numbers and stamps, during one run. A readout is
 /// required unless it is down or masked. See journal/raw-tail.md.
@@ -56,6 +60,9 @@ class EvidenceCollector {
   std::optional<TailEvidence> check_tail(CountedTriggers counted, int64_t max_stamp_ns,
                                          Time min_time, Time now);
 
+  /// Searches the latest answers for a fragment that follows `counted` in both its number and its
+  /// stamp, which must not exceed `max_stamp_ns`.
+  Agreement find_uncounted_triggers(CountedTriggers counted, int64_t max_stamp_ns) const;
   /// True if, since the last call, a fragment's stamp has shown that a checked count was too high
   /// or too low for its time.
   bool take_contradiction() { return std::exchange(has_contradiction_, false); }

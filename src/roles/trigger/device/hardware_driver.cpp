@@ -2,7 +2,7 @@
 // lost or wrong, the run ends with the triggers on which all sources agree, as a lower bound.
 #include "base/log.h"
 #include "roles/trigger/device/device_driver.h"
-#include "roles/trigger/device/reading_checker.h"
+#include "roles/trigger/device/freeze_detector.h"
 
 namespace talvik {
 namespace {
@@ -21,6 +21,8 @@ constexpr Duration kMinPowerCycleTime = 500ms;
 constexpr Duration kStartAnswerTime = 100ms;
 // Between two counts of the fragments, while full readouts drain.
 constexpr Duration kDrainInterval = 500ms;
+// The end of a luminosity block or of the run waits this long for the readouts to check its count.
+constexpr Duration kEvidenceTimeout = 200ms;
 // ReadingChecker accepts no run clock that leads the hardware's by more.
 constexpr Duration kMaxClockLead = 200ms;
 // Bounds the work that a wrong stamp can cause.
@@ -63,7 +65,7 @@ class HardwareDriver final : public DeviceDriver {
     const std::optional<UnrecordedCount> count = checker_.find_unrecorded_count();
     const CountEvidence evidence =
         count && phase_ == Phase::kRunning ? evidence_.check_count(*count, now) : CountEvidence{};
-    while (!is_finished()) {
+    while (!is_finished() && !awaits_block_evidence(now)) {
       const std::optional<Reading> reading = checker_.take_reading(now, evidence);
       if (!reading) break;
       handle_reading(conditions, *reading, now);
@@ -85,6 +87,13 @@ class HardwareDriver final : public DeviceDriver {
     // The end of the run has closed the block in which the hardware stays.
     if (has_record_ended_) --counters.luminosity_block;
     return counters;
+  }
+
+  // A block's marks are final once it has ended. No event waits, because none has been counted.
+  bool awaits_block_evidence(Time now) {
+    const std::optional<Time> reading_time = checker_.find_idle_block_end();
+    return reading_time && phase_ == Phase::kRunning &&
+           count_freeze_.awaits_evidence(*reading_time, kEvidenceTimeout, now);
   }
 
   void join_run(const Conditions& conditions, Time now) {
@@ -150,6 +159,12 @@ class HardwareDriver final : public DeviceDriver {
     is_stopping_ |= has_record_ended_ || conditions.status.state >= RunState::kDraining ||
                     has_duration_passed(conditions.status.run_duration, now);
     hold_reason_ = checker_.find_hold_reason(conditions.credit_limit.value_or(0), now);
+    if (hold_reason_.empty() && count_freeze_.is_frozen()) {
+      hold_reason_ = fmt::format(
+          "its trigger counter stands still at next_event={}, although every source has fragments "
+          "of later triggers",
+          get_next_event());
+    }
     // Only a transition shows when a lower limit has taken effect.
     if (const uint64_t id = conditions.control.unmask_id; id != 0 && id != requested_unmask_id_) {
       requested_unmask_id_ = id;
@@ -225,8 +240,22 @@ class HardwareDriver final : public DeviceDriver {
     if (std::exchange(event_count_, counters.next_event) != counters.next_event) firing_time_ = now;
     resync_count_ = applied_resync_count_;
     check_busy_level(conditions, counters, now);
+    // The record is final once it has ended, although hardware may go on counting time.
+    if (has_record_ended_) {
+      records_.release_records(counters, now);
+    } else {
+      record_reading(conditions, reading, now);
+    }
+    if (phase_ == Phase::kRunning && mode_ != 0 && reading.mode == mode_ &&
+        reading.sequence == get_sequence()) {
+      confirm_mode(conditions, reading, now);
+    }
+  }
+
+  void record_reading(const Conditions& conditions, const Reading& reading, Time now) {
     builder_.add_uncertainty(
-        {.live_time = reading.unmeasured_time, .vetoed_count = reading.unmeasured_vetoed_count});
+        {.live_time = reading.unmeasured_time + check_dead_time_counter(reading, now),
+         .vetoed_count = reading.unmeasured_vetoed_count});
     const CounterCorrections previous = std::exchange(corrections_, checker_.get_corrections());
     corrections_.start_delay = previous.start_delay;
     corrections_.start_paused_time = previous.start_paused_time;
@@ -235,23 +264,34 @@ class HardwareDriver final : public DeviceDriver {
     const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
                            reading.mode == TALVIK_TRANSITION_PAUSE;
     // A wrong counter moves events between the luminosity blocks on both sides of the reading.
-    const bool is_disputed = evidence_.take_contradiction() || reading.is_count_unconfirmed ||
-                             previous.dispute || corrections_.dispute;
+    const bool has_uncounted_trigger = count_freeze_.add_reading(reading, records_, now);
+    const bool is_disputed = evidence_.take_contradiction() || has_uncounted_trigger ||
+                             reading.is_count_unconfirmed || previous.dispute ||
+                             corrections_.dispute;
     const Uncertainty dispute{.flags = is_disputed ? Uncertainty::kCountDisputed : uint8_t{0}};
     builder_.add_uncertainty(dispute);
     const bool is_measured =
         reading.unmeasured_time == 0ns && corrections_.skipped_time == previous.skipped_time;
     const BusyCause cause = is_measured ? reading.busy_cause : BusyCause::kUnmeasured;
-    add_reading(counters, is_paused ? std::nullopt : std::optional(cause), now,
+    add_reading(reading.counters, is_paused ? std::nullopt : std::optional(cause), now,
                 {find_pauses(conditions, now).pauses, was_paused_, measure_paused_time(reading)});
     builder_.add_uncertainty(dispute);
     paused_time_ = reading.paused_time;
     was_paused_ = conditions.status.state == RunState::kPaused ||
                   (was_paused_ && reading.mode != TALVIK_TRANSITION_RESUME);
-    if (phase_ == Phase::kRunning && mode_ != 0 && reading.mode == mode_ &&
-        reading.sequence == get_sequence()) {
-      confirm_mode(conditions, reading, now);
+  }
+
+  // Returns the live time that the vetoes or the credit limit contradict.
+  Duration check_dead_time_counter(const Reading& reading, Time now) {
+    const Duration uncertain_time = dead_time_freeze_.add_reading(reading);
+    if (uncertain_time > 0ns) {
+      reading_errors_.add_error(
+          fmt::format("dead_time_ns={} stands still, although the hardware vetoes triggers or has "
+                      "no credit",
+                      reading.counters.dead_time_ns),
+          now);
     }
+    return uncertain_time;
   }
 
   // A wrong counter of the time in PAUSE cannot change the run's live time, and only a reading that
@@ -285,10 +325,20 @@ class HardwareDriver final : public DeviceDriver {
     }
   }
 
-  // Without the last event's record, only the readouts can show that the counter has missed some.
+  // Only the readouts can show that the counter has missed events. If the last event has a record,
+  // a single readout does not outweigh both.
   void check_final_count(const Conditions& conditions, Time now) {
+    if (has_record_ended_) return finish_run();
     if (checker_.get_corrections().dispute) return await_support(conditions, now);
-    if (checker_.has_last_record()) return finish_run();
+    if (checker_.has_last_record()) {
+      if (count_freeze_.awaits_evidence(*stop_time_, kEvidenceTimeout, now)) return;
+      const Agreement agreement = count_freeze_.find_final_agreement();
+      if (agreement != Agreement::kNone)
+        builder_.add_uncertainty({.flags = Uncertainty::kCountDisputed});
+      if (agreement != Agreement::kAll) return finish_run();
+      last_stamp_ns_ = count_freeze_.get_last_stamp_ns();
+      return await_fragments(now);
+    }
     const CountEvidence evidence = evidence_.check_start(event_count_, now);
     if (evidence.supported_end > event_count_) return await_fragments(now);
     if (evidence.request_time >= stop_time_ || now - *stop_time_ > settings_.source_timeout)
@@ -302,7 +352,7 @@ class HardwareDriver final : public DeviceDriver {
         evidence.has_full_readout && conditions.status.decided_below < event_count_;
     final_count_time_ =
         std::max(final_count_time_, (awaits_release ? now : firing_time_) + kDrainInterval);
-    if (has_record_ended_ || evidence.request_time >= final_count_time_) await_fragments(now);
+    if (evidence.request_time >= final_count_time_) await_fragments(now);
   }
 
   // With every event decided, the credit cannot grow, so hardware that needs more waits forever.
@@ -390,8 +440,9 @@ class HardwareDriver final : public DeviceDriver {
     const EventNumber confirmed_end =
         std::max(recorded_end, has_lost_run_ ? latest_counters_.next_event : 0);
     // Disputed events have fired before the last reading.
+    const EventNumber searched_end = std::max(previous_end, searched_end_);
     CountedTriggers counted{
-        previous_end, last_stamp_ns_.value_or(
+        searched_end, last_stamp_ns_.value_or(
                           corrections_.dispute ? corrections_.dispute->start_time_ns : start_ns)};
     for (const talvik_trigger_record& record : records_.find_records(previous_end, max_time_ns)) {
       if (record.event < confirmed_end) counted = {record.event + 1, record.time_ns};
@@ -400,19 +451,16 @@ class HardwareDriver final : public DeviceDriver {
         evidence_.check_tail(counted, max_time_ns, next_count_time_, now);
     if (!tail) return;
     last_stamp_ns_ = tail->agreed.stamp_ns;
-    counters.next_event = tail->agreed.end_event;
+    searched_end_ = tail->agreed.end_event;
     // A front end with flow control delivers the rest only once the counted events are released.
     const bool awaits_release = tail->has_full_readout && !has_outcomes_;
-    if (counters.next_event > previous_end) {
+    if (searched_end_ > searched_end) {
       counters.time_ns = std::max(start_ns, *last_stamp_ns_);
-    } else if (const EventNumber end = std::max({tail->known_end, conditions.control.issued_end,
-                                                 conditions.status.assigned_end.value_or(0)});
-               end > previous_end && !awaits_release) {
-      // Without the stamps of these events, no fragment shows that it is of a later trigger.
-      counters.next_event = end;
-      last_stamp_ns_ = INT64_MAX;
+    } else if (!awaits_release) {
+      skip_known_events(conditions, *tail);
     }
-    const bool has_progress = counters.next_event > previous_end;
+    counters.next_event = std::max({previous_end, skipped_end_, searched_end_ - stampless_count_});
+    const bool has_progress = searched_end_ > searched_end;
     has_outcomes_ = conditions.status.decided_below >= counters.next_event;
     const bool is_early = next_count_time_ < final_count_time_;
     is_draining_ = has_progress || is_early || awaits_release;
@@ -427,6 +475,27 @@ class HardwareDriver final : public DeviceDriver {
         has_progress ? now : std::min(now + kDrainInterval, is_early ? final_count_time_ : kNever);
   }
 
+  // Continues the search after the events that an earlier process has counted. Without the stamp of
+  // the last one, as many later fragments may be of those triggers, under wrong numbers.
+  void skip_known_events(const Conditions& conditions, const TailEvidence& tail) {
+    const ManagerStatus& status = conditions.status;
+    CountedTriggers stamped = tail.stamped;
+    if (status.last_stamp && status.fired_end > stamped.end_event)
+      stamped = {status.fired_end, status.last_stamp->count()};
+    const EventNumber known_end =
+        std::max({tail.known_end, conditions.control.issued_end, status.assigned_end.value_or(0)});
+    if (stamped.end_event > searched_end_) {
+      skipped_end_ = searched_end_ = stamped.end_event;
+      last_stamp_ns_ = std::max(*last_stamp_ns_, stamped.stamp_ns);
+      stampless_count_ = 0;
+    } else if (known_end > searched_end_) {
+      stampless_count_ += known_end - searched_end_;
+      skipped_end_ = searched_end_ = known_end;
+    } else {
+      skipped_end_ = std::max(skipped_end_, known_end);
+    }
+  }
+
   void finish_with_lower_bound() {
     // The manager then waits for every readout to save its further fragments.
     corrections_.dispute = {builder_.get_counters().time_ns};
@@ -439,6 +508,8 @@ class HardwareDriver final : public DeviceDriver {
   EvidenceCollector& evidence_;
   Phase phase_;
   ReadingChecker checker_;
+  CountFreezeDetector count_freeze_{evidence_, builder_.get_counters()};
+  DeadTimeFreezeDetector dead_time_freeze_;
   bool may_have_fired_;               // A START with credit may have reached the hardware.
   std::optional<Time> unfired_time_;  // No trigger had fired by then.
   bool has_fired_ = false;            // A readout has shown it, before any reading.
@@ -447,7 +518,10 @@ class HardwareDriver final : public DeviceDriver {
   Duration loss_time_{};   // The run time at which this process saw that, or of an earlier stop.
   Time next_count_time_;   // Of the fragments, in kCountingFragments.
   Time final_count_time_;  // Every fragment that finds room arrives by then.
-  std::optional<int64_t> last_stamp_ns_;  // Each uncounted trigger has a later one.
+  EventNumber searched_end_ = 0;          // The next count of the fragments begins there.
+  std::optional<int64_t> last_stamp_ns_;  // Each trigger from `searched_end_` on has a later one.
+  EventNumber skipped_end_ = 0;           // An earlier process has counted the lower events.
+  uint64_t stampless_count_ = 0;          // Of the skipped events that no known stamp follows.
   bool has_outcomes_ = false;             // Every event had one at the last count of the fragments.
   std::string hold_reason_;
   std::optional<uint64_t> peak_credit_;

@@ -118,6 +118,14 @@ std::optional<UnrecordedCount> ReadingChecker::find_unrecorded_count() const {
                          subtract_wrapping(supported_time_ns_, kMaxCounterSkew.count())};
 }
 
+std::optional<Time> ReadingChecker::find_idle_block_end() const {
+  if (pending_.empty() || pending_.back().counters.next_event != accepted_.next_event ||
+      correct_counters(pending_.front().counters).luminosity_block == accepted_.luminosity_block) {
+    return std::nullopt;
+  }
+  return pending_.front().time;
+}
+
 std::optional<Reading> ReadingChecker::take_reading(Time now, const CountEvidence& evidence) {
   while (pending_.size() >= 2) {
     const CounterDefect defect = find_defect(0);

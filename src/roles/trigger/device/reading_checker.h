@@ -51,6 +51,9 @@ class ReadingChecker {
   void add_reading(const Reading& reading);
   /// Set unless the records support the count of the next reading.
   std::optional<UnrecordedCount> find_unrecorded_count() const;
+  /// Returns the time of the next reading if that ends a luminosity block, and no reading has
+  /// counted a further event.
+  std::optional<Time> find_idle_block_end() const;
   /// Returns the next confirmed reading. Its counters can follow those of the last result.
   /// `evidence` is needed only after `find_unrecorded_count` has returned a value.
   std::optional<Reading> take_reading(Time now, const CountEvidence& evidence = {});

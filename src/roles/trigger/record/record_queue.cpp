@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -12,17 +13,23 @@ constexpr size_t kBatchSize = 256;
 // Ends the poll of a plug-in that never returns 0.
 constexpr size_t kMaxBatchCount = 1 << 16;
 
+bool is_counted(const Record& record, const talvik_trigger_counters& counters) {
+  return record.event < counters.next_event && record.time_ns <= counters.time_ns;
+}
+
 }  // namespace
 
 void RecordQueue::read_records(TriggerDevice& device, const talvik_trigger_counters& previous,
-                               Time now) {
+                               const talvik_trigger_counters& latest, Time now) {
+  for (const Record& record : std::exchange(contradicted_, {}))
+    add_record(record, previous, latest, now);
   std::array<Record, kBatchSize> batch{};
   for (size_t batch_index = 0; batch_index < kMaxBatchCount; ++batch_index) {
     const size_t count = std::min(device.read_records(batch), batch.size());
     if (count == 0) return;
     for (Record& record : std::span(batch).first(count)) {
       check_type(record, now);
-      add_record(record, previous, now);
+      add_record(record, previous, latest, now);
     }
   }
 }
@@ -64,7 +71,7 @@ uint64_t RecordQueue::count_records(EventNumber first_event, EventNumber end_eve
 }
 
 void RecordQueue::add_record(const Record& record, const talvik_trigger_counters& previous,
-                             Time now) {
+                             const talvik_trigger_counters& latest, Time now) {
   // The lowest event and time that can follow the first `count` records.
   const auto get_minimum = [&](size_t count) {
     return count == 0 ? Record{previous.next_event, previous.time_ns}
@@ -81,9 +88,19 @@ void RecordQueue::add_record(const Record& record, const talvik_trigger_counters
       (!same.empty() && same[0].event == record.event && same[0].time_ns == record.time_ns);
   if (is_repeated) return;
   report_record(record, now);
-  if (records_.empty()) return;
+  if (!follows(get_minimum(0))) return;
+  const auto first = std::ranges::partition_point(records_, [&](const Record& queued) {
+    return queued.event < record.event && queued.time_ns < record.time_ns;
+  });
+  if (records_.end() - first > 1) {
+    // Records arrive in order, so counters that include this one must include the queued ones.
+    if (!is_counted(record, latest)) return contradicted_.push_back(record);
+    if (is_counted(*first, latest)) return;
+    report_record(*first, now);
+    records_.erase(first, records_.end());
+    return records_.push_back(record);
+  }
   const Record minimum = get_minimum(records_.size() - 1);
-  if (!follows(minimum)) return;
   // Only the last record contradicts this one, so either may be the wrong one.
   Record& last = records_.back();
   if (last.event != minimum.event && last.time_ns < record.time_ns) {

@@ -11,6 +11,7 @@ namespace talvik {
 
 /// The trigger records that wait for the counters that count them. They ascend strictly in event
 /// and time: a record that contradicts its neighbours is discarded, and its event has no record.
+/// The counters decide between a new record and several queued ones.
 class RecordQueue {
  public:
   /// Unless `types` is empty, a record of any other type but 0 gets kUnknownTriggerType. Both
@@ -18,8 +19,10 @@ class RecordQueue {
   explicit RecordQueue(ReadingErrors& errors, std::span<const TriggerTypeConfig> types = {})
       : errors_(errors), types_(types) {}
 
-  /// Appends the new records of `device`, which must follow the counters `previous`.
-  void read_records(TriggerDevice& device, const talvik_trigger_counters& previous, Time now);
+  /// Appends the new records of `device`, which must follow the counters `previous`. `latest` are
+  /// the unchecked counters that the device has just given.
+  void read_records(TriggerDevice& device, const talvik_trigger_counters& previous,
+                    const talvik_trigger_counters& latest, Time now);
   /// Discards the records below `end_event` that are later than `time_ns`.
   void discard_late_records(EventNumber end_event, int64_t time_ns, Time now);
   /// Removes the records that cannot follow `counters`.
@@ -37,13 +40,15 @@ class RecordQueue {
 
  private:
   void add_record(const talvik_trigger_record& record, const talvik_trigger_counters& previous,
-                  Time now);
+                  const talvik_trigger_counters& latest, Time now);
   void check_type(talvik_trigger_record& record, Time now);
   void report_record(const talvik_trigger_record& record, Time now);
 
   ReadingErrors& errors_;
   std::span<const TriggerTypeConfig> types_;
   std::vector<talvik_trigger_record> records_;
+  // They contradict several of `records_`, and wait until the counters have reached them.
+  std::vector<talvik_trigger_record> contradicted_;
 };
 
 }  // namespace talvik
