@@ -26,6 +26,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [trigger-types](trigger-types.md): Trigger types, partial sources and large events
 - [trigger-reservation](trigger-reservation.md): Counting triggers when the trigger loses its disk
 - [generator-restarts](generator-restarts.md): The run clock and the stamps of a restarted generator
+- [block-witnesses](block-witnesses.md): Checking a block against every witness, and keeping its times
 - [trigger-lineage](trigger-lineage.md): A replaced trigger disk that returns
 - [trigger-checksums](trigger-checksums.md): The ledger commits a checksum of each trigger file
 - [raw-tail](raw-tail.md): Triggers without a record: agreement, a lower bound, and raw fragments
