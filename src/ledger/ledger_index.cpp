@@ -377,8 +377,8 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
     details.checksums.resize(std::max<size_t>(details.checksums.size(), block + 1));
     details.checksums[block] = progress.checksum;
   }
-  // A closed block is repeated when its checksum is revoked, and its vetoes count only once.
-  if (!progress.ends_luminosity_block ||
+  // A closed block is repeated after a loss of its file, and its corrections count only once.
+  if (!progress.ends_luminosity_block || block < unclosed_uncertainties_.rbegin()->first ||
       (!details.block_vetoes.empty() && details.block_vetoes.back().luminosity_block >= block)) {
     return;
   }

@@ -870,6 +870,9 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
   simulator_.require(progress.checksum != 0, "trigger record: block={} has no checksum",
                      progress.interval.luminosity_block);
   runs_.back().trigger_checksums[progress.interval.luminosity_block] = progress.checksum;
+  if (progress.ends_luminosity_block) check_closed_block(progress);
+  // A repetition after a loss of the block's file has older totals.
+  if (runs_.back().type_dead_times.contains(progress.interval.luminosity_block)) return;
   if (hardware_ != nullptr && !hardware_->get_run(progress.run).has_lost_power)
     runs_.back().powered_time = progress.interval.end_time;
   const uint64_t paused_vetoed_count = progress.corrections.paused_vetoed_count;
@@ -880,17 +883,20 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
       "wrong dead time: paused_vetoed_count rises to {} in block={}, which has no paused time",
       paused_vetoed_count, progress.interval.luminosity_block);
   if (!progress.ends_luminosity_block) return;
-  Duration& type_dead_time = runs_.back().type_dead_times[progress.interval.luminosity_block] = 0ns;
+  Duration& type_dead_time = runs_.back().type_dead_times[progress.interval.luminosity_block];
   for (const TypeDeadTime& total : progress.corrections.type_dead_times)
     type_dead_time += total.duration;
+  runs_.back().is_count_lower_bound =
+      (progress.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
+}
+
+void EventChecker::check_closed_block(const TriggerProgress& progress) {
   // The flag excuses misplaced events, so it needs a fault.
   simulator_.require((progress.uncertainty.flags & Uncertainty::kCountDisputed) == 0 ||
                          may_lose_hardware_records(progress.run) ||
                          (hardware_ != nullptr && hardware_->has_corrupted_counters()),
                      "wrong luminosity block: run={} block={} is disputed without a fault",
                      progress.run, progress.interval.luminosity_block);
-  runs_.back().is_count_lower_bound =
-      (progress.uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
   const TriggerInterval& block = progress.interval;
   uint64_t misplaced_count = 0;
   for (EventNumber event = block.first_event; event < block.end_event; ++event) {
@@ -978,9 +984,10 @@ void EventChecker::check_offered_count(const TriggerInterval& interval) {
   }
   const uint64_t offered_count = interval.end_event - interval.first_event + interval.vetoed_count;
   const uint64_t tolerance = runs_.back().trigger_stop_count;  // A restart shifts the phase.
-  std::map<uint32_t, Duration>& type_dead_times = runs_.back().type_dead_times;
+  const std::map<uint32_t, Duration>& type_dead_times = runs_.back().type_dead_times;
   const uint32_t block = interval.luminosity_block;
-  const bool was_limited = type_dead_times[block] > (block > 0 ? type_dead_times[block - 1] : 0ns);
+  const bool was_limited =
+      type_dead_times.at(block) > (block > 0 ? type_dead_times.at(block - 1) : 0ns);
   // A tenth of the triggers has the limited type. This is six standard deviations above that.
   const uint64_t max_skipped_count = was_limited ? scheduled_count / 5 + 9 : 0;
   simulator_.require(offered_count <= scheduled_count + tolerance &&

@@ -203,6 +203,7 @@ class EventChecker final : public WorkloadObserver {
   void check_luminosity_block(const LuminosityBlock& block);
   void check_unknown_type_count(const TriggerInterval& block);
   void check_selected_block(EventNumber event, uint32_t luminosity_block);
+  void check_closed_block(const TriggerProgress& progress);
   void check_offered_count(const TriggerInterval& interval);
   EventNumber get_fragment_number(SourceId source, EventNumber event) const;
   bool holds_lagging_fragment(SourceId source, EventNumber event) const;

@@ -33,7 +33,14 @@ class Race : public testing::TestWithParam<uint64_t> {
       if (!write.entry.empty()) entries.push_back(decode<LedgerEntry>(write.entry).value());
     };
     start_run(*cluster);
-    wait_for_events(10);
+    // At a few Hz, the triggers themselves take a part of the timeout.
+    constexpr uint64_t kEventCount = 10;
+    const double rate = cluster->get_config().trigger.rate;
+    const EventNumber end_event = cluster->get_run().decided_below + kEventCount;
+    wait_until(
+        *cluster, "events are decided",
+        [&] { return cluster->get_run().decided_below >= end_event; },
+        kProgressTimeout + from_seconds(kEventCount / rate));
   }
 
   bool wait_for(std::string_view goal, const std::function<bool()>& predicate) {

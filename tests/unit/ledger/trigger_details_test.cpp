@@ -31,6 +31,19 @@ TEST(TriggerDetails, keep_the_vetoes_of_each_block_in_the_run_summary) {
   EXPECT_TRUE(is_summary_of(summary, received.get_run(1)));
 }
 
+TEST(TriggerDetails, keep_the_latest_corrections_if_an_earlier_block_is_repeated) {
+  LedgerEntry entry{.records = {RunStart{.run = 1}}};
+  for (const uint32_t block : {0, 1, 0}) {
+    entry.records.emplace_back(TriggerProgress{.run = 1,
+                                               .interval = {block},
+                                               .ends_luminosity_block = true,
+                                               .corrections = {.uncounted_time = 1s * block}});
+  }
+  LedgerIndexBuilder builder;
+  builder.add_entry(entry, {1});
+  EXPECT_EQ(builder.get_index().get_run(1).trigger_details.uncounted_time, 1s);
+}
+
 TEST(TriggerDetails, change_only_the_checksum_of_a_repeated_block) {
   LedgerEntry entry{.records = {RunStart{.run = 1}}};
   LedgerEntry revocation;
