@@ -1,7 +1,10 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
+#include "deploy/plugin_check.h"
+#include "deploy/resources.h"
 #include "node/buffer_file.h"
 #include "node/run_node.h"
+#include "node/running_settings.h"
 #include "node/self_restart.h"
 #include "plugin/plugin_table.h"
 #include "runtime/node_log.h"
@@ -21,6 +24,19 @@ struct NodeOptions {
   int stop_status = 0;
   std::optional<uint16_t> checked_version;
 };
+
+/// Throws unless this program could take over from the running process of `node`.
+void check_restart(const Config& config, NodeId node, uint16_t cluster_version) {
+  check_node(config, node, cluster_version);
+  if (const char* running_settings = std::getenv(kRunningSettingsVariable))
+    check_running_settings(config, node, running_settings);
+  const std::vector<NodeId> nodes = list_hosted_nodes(config, node);
+  // The ledger names the selection, so the library of the cluster file may be absent.
+  if (node.role == Role::kManager || node.role == Role::kFilter)
+    return check_network_requirements(config, nodes);
+  check_node_requirements(config, nodes);
+  check_plugins_strictly(config, nodes);
+}
 
 SubcommandAction define_node(CLI::App& parser) {
   auto options = std::make_shared<NodeOptions>();
@@ -46,7 +62,7 @@ SubcommandAction define_node(CLI::App& parser) {
     const Config config = load_config(options->paths.config_file);
     const NodeId node{*role, options->index};
     if (options->checked_version) {
-      check_node(config, node, *options->checked_version);
+      check_restart(config, node, *options->checked_version);
       return 0;
     }
     if (node.role == Role::kReadout) provide_buffer_file();
@@ -56,6 +72,10 @@ SubcommandAction define_node(CLI::App& parser) {
     std::optional<FileLock> run_lock;
     if (!options->run_lock_path.empty())
       options->paths.run_lock = &run_lock.emplace(restart.open_kept_file(options->run_lock_path));
+    options->paths.on_reload = [&](const Config& current) {
+      restart.set_check_variable(kRunningSettingsVariable, format_running_settings(current, node));
+    };
+    if (config.nodes.contains(node)) options->paths.on_reload(config);
     try {
       run_node(config, node, options->paths, restart.get_responder(),
                options->has_fragment_faults ? add_fragment_faults : nullptr);

@@ -48,6 +48,7 @@ class LocalCluster {
   /// True while a run needs one of these readouts.
   bool is_run_lock_held() const { return processes_.get_run_lock().find_holder().has_value(); }
   ProcessTable& get_processes() { return processes_; }
+  const ProcessTable& get_processes() const { return processes_; }
 
  private:
   struct PendingStart {

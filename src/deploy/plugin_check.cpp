@@ -86,12 +86,15 @@ void check_node_plugins(const Config& config, const std::vector<NodeId>& nodes) 
 }
 
 void check_cluster_plugins(const Config& config) {
+  std::vector<NodeId> nodes{{Role::kTrigger, 0}};
+  for (SourceId source = 0; source < config.cluster.readouts; ++source)
+    nodes.push_back({Role::kReadout, source});
+  check_plugins_strictly(config, nodes);
+}
+
+void check_plugins_strictly(const Config& config, const std::vector<NodeId>& nodes) {
   NodesByLibrary libraries;
-  libraries[config.trigger.plugin].push_back({Role::kTrigger, 0});
-  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    const NodeId node{Role::kReadout, source};
-    libraries[get_library_path(config, node)].push_back(node);
-  }
+  for (const NodeId node : nodes) libraries[get_library_path(config, node)].push_back(node);
   for (const auto& [path, library_nodes] : libraries) {
     if (check_library(config, library_nodes, /*timeout_ms=*/-1)) continue;
     throw std::runtime_error(

@@ -9,8 +9,9 @@ namespace talvik {
 /// there, the fault may pass, so it is left to the node to report.
 void check_node_plugins(const Config& config, const std::vector<NodeId>& nodes);
 
-/// Checks the source and trigger libraries of all nodes in the same way, but without a timeout.
-/// Throws std::runtime_error if a library crashes.
+/// The same without a timeout. Throws std::runtime_error if a library crashes.
+void check_plugins_strictly(const Config& config, const std::vector<NodeId>& nodes);
+/// Calls check_plugins_strictly for the trigger and all readouts.
 void check_cluster_plugins(const Config& config);
 
 }  // namespace talvik

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/buffer_flag.h"
 #include "base/shared_memory.h"
 
 namespace talvik {
@@ -126,6 +127,14 @@ std::vector<std::pair<NodeId, pid_t>> ProcessTable::get_process_ids() const {
     if (const pid_t process_id = entry.process_id) process_ids.emplace_back(node, process_id);
   }
   return process_ids;
+}
+
+std::vector<NodeId> ProcessTable::list_flagged_buffers() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, entry] : entries_) {
+    if (entry.buffer_file && read_buffer_flag(entry.buffer_file.get())) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 void ProcessTable::release_empty_groups() {

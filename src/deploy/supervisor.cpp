@@ -33,6 +33,14 @@ bool lacks_only_lost_batches(const ClusterStatus& status) {
          });
 }
 
+/// False if no event waits for the fragments of `source`, whose readout has no process.
+bool may_need_buffer(const ClusterStatus& status, SourceId source) {
+  if (status.is_unconfirmed) return true;
+  if (!is_run_in_progress(status) || source >= status.readouts.size()) return false;
+  const ReadoutReport& readout = status.readouts[source];
+  return !readout.down || (!readout.masked && count_decided_events(status) < status.triggered);
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Config source, ServiceOptions options, Deployment& deployment,
@@ -220,6 +228,17 @@ bool Supervisor::is_drained() const {
   return (status != nullptr && !status->is_unconfirmed) || !holds_fragments();
 }
 
-bool Supervisor::holds_fragments() const { return driver_.get_cluster().is_run_lock_held(); }
+// No process updates the flag of a readout that is down, so the status may overrule it.
+bool Supervisor::holds_fragments() const {
+  const LocalCluster& cluster = driver_.get_cluster();
+  if (cluster.is_run_lock_held()) return true;
+  const ClusterStatus* status = driver_.get_status();
+  for (const NodeId process : cluster.get_processes().list_flagged_buffers()) {
+    for (const NodeId readout : list_hosted_nodes(deployment_.config, process)) {
+      if (status == nullptr || may_need_buffer(*status, readout.index)) return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace talvik

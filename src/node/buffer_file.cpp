@@ -9,10 +9,72 @@
 #include <array>
 #include <cstring>
 
-#include "base/shared_memory.h"
+#include "base/buffer_flag.h"
+#include "base/checksum.h"
+#include "base/log.h"
 
 namespace talvik {
 namespace {
+
+/// Raise kBufferLayoutVersion with each change.
+struct StoredSizes {
+  struct Identity {
+    uint32_t layout_version = 0;
+    uint32_t source = 0;
+    uint32_t max_payload_size = 0;
+    uint32_t max_large_count = 0;
+    bool operator==(const Identity&) const = default;
+  } identity;
+  uint64_t base_size = 0;
+  uint64_t extension_size = 0;
+  uint64_t reserve_size = 0;
+  uint64_t max_held_events = 0;
+  uint64_t checksum = 0;  ///< Of the other fields.
+  bool operator==(const StoredSizes&) const = default;
+};
+
+uint64_t compute_checksum(const StoredSizes& sizes) {
+  return compute_crc64(view_object(sizes).first(offsetof(StoredSizes, checksum)));
+}
+
+StoredSizes create_sizes(const ReadoutSettings& settings) {
+  const BufferSettings& buffer = settings.buffer;
+  StoredSizes sizes{{kBufferLayoutVersion, buffer.source, buffer.max_payload_size,
+                     buffer.large_fragments.max_count},
+                    settings.layout.get_base_size(),
+                    settings.layout.get_extension_size(),
+                    settings.reserve_size,
+                    buffer.max_held_events};
+  sizes.checksum = compute_checksum(sizes);
+  return sizes;
+}
+
+/// Returns `count` entries, which are zero if the file is too short.
+std::vector<StoredSizes> read_sizes(int descriptor, size_t count) {
+  std::vector<StoredSizes> sizes(count);
+  const auto table_size = static_cast<off_t>(std::span(sizes).size_bytes());
+  const off_t offset = lseek(descriptor, 0, SEEK_END) - 1 - table_size;
+  check_system_call(offset < 0 || pread(descriptor, sizes.data(), table_size, offset) >= 0,
+                    "pread of the fragment buffer");
+  return sizes;
+}
+
+void adopt_sizes(ReadoutSettings& settings, const StoredSizes& stored) {
+  const StoredSizes configured = create_sizes(settings);
+  if (stored == configured || stored.identity != configured.identity ||
+      stored.checksum != compute_checksum(stored)) {
+    return;
+  }
+  spdlog::warn(
+      "source={} keeps buffer_size={} and extension_size={}, because a run needs its "
+      "buffer; restart it between runs for buffer_size={} and extension_size={}",
+      settings.buffer.source, stored.base_size, stored.extension_size, configured.base_size,
+      configured.extension_size);
+  settings.layout = {stored.base_size, stored.extension_size,
+                     settings.layout.get_max_fragment_size()};
+  settings.reserve_size = stored.reserve_size;
+  settings.buffer.max_held_events = stored.max_held_events;
+}
 
 /// The message FDSTORE=1 of sd_notify(3). `socket_name` is a path, or "@" and an abstract name.
 bool store_descriptor(std::string_view socket_name, int descriptor) {
@@ -52,18 +114,38 @@ void provide_buffer_file() {
   }
 }
 
-FileDescriptor open_buffer_file(size_t size) {
+BufferFile::BufferFile(const Config& config, const std::vector<NodeId>& nodes) {
   // Only shared memory has seals, so this refuses a socket or a file on a disk.
   check_system_call(fcntl(kInheritedDescriptor, F_GET_SEALS) >= 0,
                     "F_GET_SEALS of the buffer that LISTEN_FDS announces");
   FileDescriptor file(fcntl(kInheritedDescriptor, F_DUPFD_CLOEXEC, 0));
   check_system_call(static_cast<bool>(file), "F_DUPFD_CLOEXEC");
-  const auto file_size = static_cast<off_t>(size);
-  if (lseek(file.get(), 0, SEEK_END) != file_size) {
+  const bool is_needed = read_buffer_flag(file.get());
+  const std::vector<StoredSizes> previous_sizes = read_sizes(file.get(), nodes.size());
+  std::vector<StoredSizes> sizes;
+  size_t end_offset = 0;
+  for (const NodeId node : nodes) {
+    ReadoutSettings settings(config, node.index);
+    if (is_needed) adopt_sizes(settings, previous_sizes[sizes.size()]);
+    sizes.push_back(create_sizes(settings));
+    parts_.push_back({settings, round_up(end_offset, SharedMemory::kHugePageSize)});
+    end_offset = parts_.back().offset + settings.layout.get_size();
+  }
+  const size_t table_size = std::span(sizes).size_bytes();
+  const auto file_size = static_cast<off_t>(end_offset + table_size + 1);
+  if (sizes != previous_sizes || lseek(file.get(), 0, SEEK_END) != file_size) {
+    if (is_needed) {
+      spdlog::warn(
+          "discarding a buffer of other sources, another fragments.max_size or another "
+          "layout version, although a run needed it");
+    }
     check_system_call(ftruncate(file.get(), 0) == 0 && ftruncate(file.get(), file_size) == 0,
                       "ftruncate of the fragment buffer");
+    check_system_call(pwrite(file.get(), sizes.data(), table_size,
+                             static_cast<off_t>(end_offset)) == static_cast<ssize_t>(table_size),
+                      "pwrite to the fragment buffer");
   }
-  return file;
+  memory_.emplace(std::move(file), SharedMemory::Access::kReadWrite);
 }
 
 }  // namespace talvik

@@ -1,46 +1,33 @@
 #include "node/readout_process.h"
 
+#include "base/buffer_flag.h"
 #include "base/log.h"
-#include "node/buffer_file.h"
 #include "node/source_watcher.h"
 #include "plugin/plugin_source.h"
 
 namespace talvik {
-namespace {
-
-std::vector<size_t> compute_offsets(const Config& config, const std::vector<NodeId>& nodes) {
-  std::vector<size_t> offsets{0};
-  for (const NodeId node : nodes) {
-    offsets.back() = round_up(offsets.back(), SharedMemory::kHugePageSize);
-    offsets.push_back(offsets.back() + ReadoutSettings(config, node.index).layout.get_size());
-  }
-  return offsets;
-}
-
-}  // namespace
 
 ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths& paths,
                                EventLoop& loop, TcpTransport& transport, SourceWrapper wrap_source)
     : loop_(loop),
       nodes_(list_hosted_nodes(config, id)),
-      offsets_(compute_offsets(config, nodes_)),
-      memory_(open_buffer_file(offsets_.back()), SharedMemory::Access::kReadWrite) {
+      buffer_file_(config, nodes_),
+      run_lock_(paths.run_lock) {
+  const SharedMemory& memory = buffer_file_.get_memory();
+  if (read_buffer_flag(memory.get_descriptor())) mark_needed(true);
   bool registers_memory = false;
   for (const NodeId node : nodes_) {
     auto& source = sources_.emplace_back(create_plugin_source(config, node.index));
     if (wrap_source != nullptr) source = wrap_source(std::move(source), config, node.index);
     registers_memory |= source->get_properties().registers_memory;
   }
-  allocation_ = std::async(std::launch::async, [this, &config] {
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      const NodeConfig& node = config.nodes.at(nodes_[index]);
-      memory_.populate(node.buffer_size - node.reserve_size, offsets_[index]);
-    }
+  allocation_ = std::async(std::launch::async, [this, &memory] {
+    for (const auto& [settings, offset] : buffer_file_.get_parts())
+      memory.populate(settings.layout.get_base_size() - settings.reserve_size, offset);
   });
   // Pages that a source has pinned could not become huge pages.
   if (registers_memory) allocation_.get();
-  if (config.readout.zero_copy) transport.enable_zero_copy(memory_);
-  run_lock_ = paths.run_lock;
+  if (config.readout.zero_copy) transport.enable_zero_copy(memory);
   loop.set_coalescing_interval(config.readout.coalescing_interval);
   loop.add_poller([this](Time) {
     update_state();
@@ -49,9 +36,9 @@ ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths&
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const NodeId node = nodes_[index];
     TcpTransport& own = index == 0 ? transport : transports_.emplace_back(config, node, loop);
-    const ReadoutSettings settings(config, node.index);
+    const auto& [settings, offset] = buffer_file_.get_parts()[index];
     readouts_.emplace_back(settings, own, *sources_[index],
-                           memory_.get_bytes().subspan(offsets_[index], settings.layout.get_size()),
+                           memory.get_bytes().subspan(offset, settings.layout.get_size()),
                            spare_memory_, index == 0 ? nullptr : &readouts_.back());
     if (index > 0) own.attach(readouts_.back());
   }
@@ -76,6 +63,10 @@ void ReadoutProcess::request_exit(Time now) {
   for (Readout& readout : readouts_) readout.request_exit(now);
 }
 
+void ReadoutProcess::request_restart(Time now) {
+  for (Readout& readout : readouts_) readout.request_restart(now);
+}
+
 void ReadoutProcess::set_members(const Config& members) {
   for (TcpTransport& transport : transports_) transport.set_members(members);
 }
@@ -93,11 +84,18 @@ void ReadoutProcess::update_state() {
     allocation_.get();
   }
   const bool is_needed = is_needed_by_run();
-  if (run_lock_ == nullptr || is_locked_ == is_needed) return;
-  // The lock of the process's previous program lasts until the state of the run is known.
-  if (!is_locked_ && !is_needed && !std::ranges::all_of(readouts_, &Readout::has_manager)) return;
-  is_locked_ = is_needed;
-  run_lock_->set_mode(is_needed ? FileLock::Mode::kShared : FileLock::Mode::kUnlocked);
+  if (is_marked_needed_ == is_needed) return;
+  // The mark of the previous process lasts until the state of the run is known.
+  if (!is_marked_needed_ && !is_needed && !std::ranges::all_of(readouts_, &Readout::has_manager))
+    return;
+  is_marked_needed_ = is_needed;
+  mark_needed(is_needed);
+}
+
+void ReadoutProcess::mark_needed(bool is_needed) {
+  write_buffer_flag(buffer_file_.get_memory().get_descriptor(), is_needed);
+  if (run_lock_ != nullptr)
+    run_lock_->set_mode(is_needed ? FileLock::Mode::kShared : FileLock::Mode::kUnlocked);
 }
 
 }  // namespace talvik

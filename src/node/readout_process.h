@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/file_lock.h"
+#include "node/buffer_file.h"
 #include "node/run_node.h"
 #include "node/spare_memory.h"
 #include "roles/readout/readout.h"
@@ -25,24 +26,26 @@ class ReadoutProcess {
   void watch_sources();
   /// Stops the loop once that misses no fragment; see Readout::request_exit.
   void request_exit(Time now);
+  /// Likewise; see Readout::request_restart.
+  void request_restart(Time now);
   /// See TcpTransport::set_members.
   void set_members(const Config& members);
 
  private:
   bool is_needed_by_run() const;
   void update_state();
+  void mark_needed(bool is_needed);
 
   EventLoop& loop_;
   std::vector<NodeId> nodes_;
-  std::vector<size_t> offsets_;  // Of each buffer in `memory_`, and of its end.
-  SharedMemory memory_;          // A source may write to it until the source is destroyed.
+  BufferFile buffer_file_;  // A source may write to it until the source is destroyed.
   std::vector<std::unique_ptr<FragmentSource>> sources_;
   std::future<void> allocation_;
   SpareMemory spare_memory_;
   std::deque<TcpTransport> transports_;  // From the second source on.
   std::deque<Readout> readouts_;
-  FileLock* run_lock_ = nullptr;
-  std::optional<bool> is_locked_;
+  FileLock* run_lock_;
+  std::optional<bool> is_marked_needed_;  // Unset until the state of the run is known.
 };
 
 }  // namespace talvik

@@ -62,6 +62,16 @@ uint64_t read_boot_id() {
   return compute_crc64(view_text(text));
 }
 
+/// Only a ledger without a menu takes this one, so a manager starts without its library too. The
+/// filters then refuse the request for its digest, and the status says so.
+MenuRequest load_initial_menu(const Config& config) try {
+  return load_menu_request(config);
+} catch (const InputError& error) {
+  spdlog::warn("{}; if the ledger has no menu yet, restore the file and run `talvik ctl apply`",
+               error.what());
+  return make_menu_request(config);
+}
+
 /// The resources that every role needs. Construct it before any thread starts.
 class NodeProcess {
  public:
@@ -128,7 +138,7 @@ class NodeProcess {
   void run_manager() {
     const auto log = create_etcd_log(config_, loop_);
     ManagerSettings settings(config_);
-    settings.menu = load_menu_request(config_);
+    settings.menu = load_initial_menu(config_);
     settings.selection_table = identify_selection_table(config_);
     Manager manager(std::move(settings), id_.index, draw_system_random(), transport_, *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
@@ -195,11 +205,11 @@ class NodeProcess {
     if (read(signals_.get(), &signal, sizeof signal) != sizeof signal) return;
     if (signal.ssi_signo == SIGHUP) return reload_members(now);
     responder_.refuse_restarts();
-    request_stop(now);
+    readouts_ != nullptr ? readouts_->request_exit(now) : loop_.stop();
   }
 
-  void request_stop(Time now) {
-    readouts_ != nullptr ? readouts_->request_exit(now) : loop_.stop();
+  void request_restart(Time now) {
+    readouts_ != nullptr ? readouts_->request_restart(now) : loop_.stop();
   }
 
   void reload_members(Time now) {
@@ -218,6 +228,7 @@ class NodeProcess {
     role_->handle_membership(get_membership(*next), now);
     spdlog::info("reloaded: filters={} storage_nodes={} retired={}", next->cluster.filters,
                  next->cluster.storage_nodes, next->retired_nodes.size());
+    if (paths_.on_reload) paths_.on_reload(*next);
     reloaded_config_ = std::move(next);
   }
 
@@ -262,7 +273,7 @@ class NodeProcess {
   TcpTransport transport_;
   FileDescriptor signals_;
   Node* role_ = nullptr;
-  RestartGate::Process restart_hooks_{std::bind_front(&NodeProcess::request_stop, this)};
+  RestartGate::Process restart_hooks_{std::bind_front(&NodeProcess::request_restart, this)};
   std::optional<RestartGate> gate_;
   ReadoutProcess* readouts_ = nullptr;
   ControlServer* control_server_ = nullptr;

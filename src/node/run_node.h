@@ -10,6 +10,8 @@ struct NodePaths {
   std::filesystem::path config_file;  ///< On SIGHUP, the node takes its members from this file.
   /// Unless it is null, a readout holds it in shared mode while a run needs its buffer.
   FileLock* run_lock = nullptr;
+  /// If it is set, it gets the node's configuration after each reload of `config_file`.
+  std::function<void(const Config&)> on_reload;
 };
 
 /// Throws unless this build could start node `id` in a cluster of `cluster_version`.

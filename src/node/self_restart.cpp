@@ -63,7 +63,10 @@ SelfRestart::SelfRestart()
 std::future<std::string> SelfRestart::start_check(uint16_t cluster_version) const {
   std::vector<std::string> arguments = arguments_;
   arguments.push_back(fmt::format("{}={}", kCheckVersionOption, cluster_version));
-  std::packaged_task<std::string()> task(std::bind_front(check_program, arguments, environment_));
+  std::vector<std::string> environment = environment_;
+  for (const auto& [name, value] : check_variables_)
+    environment.push_back(fmt::format("{}={}", name, value));
+  std::packaged_task<std::string()> task(std::bind_front(check_program, arguments, environment));
   std::future<std::string> error = task.get_future();
   // A check that hangs must not keep the node from stopping.
   std::thread(std::move(task)).detach();

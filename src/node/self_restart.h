@@ -19,6 +19,11 @@ class SelfRestart {
   SelfRestart();
 
   RestartResponder& get_responder() { return responder_; }
+  /// Adds the variable `name` to the environment of the later checks. The responder must not be in
+  /// use on another thread.
+  void set_check_variable(const std::string& name, std::string value) {
+    check_variables_[name] = std::move(value);
+  }
   /// Opens or creates `path`, unless the process has inherited it. The descriptor stays open in a
   /// restart, if it is not closed before.
   FileDescriptor open_kept_file(const std::filesystem::path& path);
@@ -31,6 +36,7 @@ class SelfRestart {
 
   std::vector<std::string> arguments_;
   std::vector<std::string> environment_;
+  std::map<std::string, std::string> check_variables_;
   std::vector<int> inherited_descriptors_;
   std::map<int, FileDescriptor> output_copies_;  // Of stdout and stderr.
   RestartResponder responder_;

@@ -13,13 +13,13 @@ from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, create_host_network, wa
 FILTERS = ("filter:0", "filter:1")
 
 
-def start_hosts(cluster):
+def start_hosts(cluster, settings=None):
     """Starts a run whose readout:3 has a host of its own. Returns the options for that host."""
     network = create_host_network()
     hosts = {f"{network}.2": ["trigger", "manager", "etcd", "storage:0", "readout:0-2"],
              f"{network}.3": ["filter", "storage:1"], f"{network}.4": ["readout:3"]}
     cluster.config_path = path = cluster.write_scenario({
-        "cluster.base_port": 9100, "trigger.duration": None, "host": [
+        "cluster.base_port": 9100, "trigger.duration": None, **(settings or {}), "host": [
             {"address": address, "nodes": nodes, "data_directory": cluster.data_directory / address}
             for address, nodes in hosts.items()]})
     for address in hosts:
@@ -60,6 +60,32 @@ def test_down_refuses_masked_readout_until_the_earlier_events_are_decided(cluste
         cluster.control("undrain", node)
     cluster.call("down", *host, "--timeout", "60s")
     assert cluster.get_status()["decided_below"] >= first_event
+
+
+def test_down_refuses_buffer_without_process_until_the_run_has_ended(cluster):
+    host = start_hosts(cluster, {"restart.policy": "never", "manager.source_timeout": "2s"})
+    for node in FILTERS:
+        cluster.control("drain", node, "--force")
+    cluster.wait_for_status(lambda status: status["in_flight"] > 200)
+    cluster.kill_nodes("readout:3")
+    refusal = cluster.call("down", *host, "--timeout", "1s", check=False)
+    assert refusal.returncode == 1 and "needs the readouts of this host" in refusal.stderr
+    for node in FILTERS:
+        cluster.control("undrain", node)
+    cluster.control("stop", "--timeout", "60s")
+    cluster.call("down", *host, "--timeout", "60s")
+
+
+def test_down_refuses_recovered_buffer_while_no_manager_answers(cluster):
+    host = start_hosts(cluster)
+    log_path = cluster.data_directory / host[-1] / "logs/readout-3.log"
+    with cluster.pause_nodes("manager:0", "manager:1", "manager:2", "trigger:0"):
+        cluster.kill_nodes("readout:3")
+        wait_until(lambda: log_path.read_text().count("started") == 2)
+        # The watchdog knows only the lock.
+        assert is_locked(cluster.data_directory / host[-1] / "run.lock")
+        refusal = cluster.call("down", *host, "--timeout", "200ms", check=False)
+    assert refusal.returncode == 1 and "needs the readouts of this host" in refusal.stderr
 
 
 def test_down_prefers_run_lock_to_unconfirmed_status(cluster):

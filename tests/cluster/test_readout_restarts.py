@@ -67,6 +67,19 @@ def test_serve_backlog_after_kill(cluster, detector, has_hardware):
     assert not cluster.find_processes()
 
 
+def test_keep_buffer_sizes_of_previous_process_while_a_run_needs_them(cluster):
+    cluster.up({**SETTINGS, "readout.outage_time": "37s"})
+    with hold_backlog(cluster):
+        path = cluster.data_directory / "cluster.toml"
+        text = path.read_text()
+        assert text.count("37s") == 1
+        path.write_text(text.replace("37s", "60s"))
+        cluster.kill_nodes("readout:0")
+    assert finish_run(cluster) == []
+    assert "source=1 keeps buffer_size=" in (
+        cluster.data_directory / "logs/readout-0.log").read_text()
+
+
 def test_lose_only_the_damaged_fragments(cluster):
     cluster.up(SETTINGS)
     with hold_backlog(cluster):

@@ -12,6 +12,7 @@ import pytest
 
 from control_api import request_from_active_manager
 from harness import BINARY, check_balance, create_host_network, wait_until
+from selection_support import find_plugin
 
 CURRENT = BINARY
 NEXT = BINARY.parents[1] / "next_release/bin/talvik"
@@ -221,6 +222,37 @@ def test_keep_the_worker_program_of_the_running_build(cluster, program):
 
     worker.unlink()
     assert str(worker) in restart(cluster, "filter", check=False).stderr
+
+
+def test_refuse_restart_of_node_that_would_not_return(cluster):
+    library_path = cluster.directory / "libsource.so"
+    shutil.copy(find_plugin("echo_source"), library_path)
+    cluster.up({**SETTINGS, "fragments.plugin": library_path, "manager.source_timeout": "37s"})
+    path = cluster.data_directory / "cluster.toml"
+    text = path.read_text()
+
+    def get_refusal():
+        cluster.wait_for_status(lambda status: status["ready"])
+        return restart(cluster, "readout:1", check=False).stderr
+
+    path.write_text(text.replace("37s", "38s"))
+    assert "manager.source_timeout would change from" in get_refusal()
+    path.write_text(text)
+    library_path.unlink()
+    assert f"cannot read plug-in {library_path}" in get_refusal()
+    assert "restarting as" not in (cluster.data_directory / "logs/readout-1.log").read_text()
+
+
+def test_start_manager_without_library_of_cluster_file(cluster):
+    library_path = cluster.directory / "libselection.so"
+    shutil.copy(find_plugin("parity_selection"), library_path)
+    cluster.up({**SETTINGS, "cluster.managers": 1, "selection.plugin": library_path,
+                "selection.accept_fraction": None})
+    cluster.control("start")
+    cluster.wait_for_events()
+    library_path.unlink()
+    cluster.kill_nodes("manager:0")
+    stop_complete_run(cluster)
 
 
 def test_refuse_cancel_and_report_restarts(cluster):

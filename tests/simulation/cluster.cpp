@@ -210,7 +210,10 @@ void Cluster::add_restart_gate(NodeId node) {
   auto* manager = dynamic_cast<Manager*>(&process.get_node());
   auto gate = std::make_unique<RestartGate>(
       process.get_node(), *hosts_.at(node)->transport, *responder,
-      RestartGate::Process{[this, node](Time) { restart_on_request(node); },
+      RestartGate::Process{[this, node, is_first = true](Time) mutable {
+                             if (node.role == Role::kReadout) renew_restart_request(node);
+                             if (std::exchange(is_first, false)) restart_on_request(node);
+                           },
                            [manager] { return manager == nullptr || manager->is_ready(); }});
   if (manager != nullptr) {
     manager->set_restart_sender(
@@ -222,10 +225,18 @@ void Cluster::add_restart_gate(NodeId node) {
   process.set_gate(std::move(gate));
 }
 
+void Cluster::renew_restart_request(NodeId process) {
+  for (const NodeId hosted : list_hosted_nodes(config_, process)) {
+    Process& host = get_process(hosted);
+    host.post(0ns,
+              [&host](Time now) { dynamic_cast<Readout&>(host.get_node()).request_restart(now); });
+  }
+}
+
 void Cluster::restart_on_request(NodeId node) {
   if (on_planned_restart) on_planned_restart(node);
   const Duration outage = simulator_.draw_duration(5ms, 100ms);
-  if (node.role == Role::kReadout) return request_restart(node, outage);
+  if (node.role == Role::kReadout) return schedule_exit(node, outage + readout_start_delay);
   simulator_.schedule(0ns, [=, this, generation = get_process(node).get_generation()] {
     if (get_process(node).get_generation() != generation) return;
     stop_node(node, StopMode::kKill);
@@ -302,7 +313,11 @@ void Cluster::request_restart(NodeId readout, Duration outage) {
     host.post(0ns,
               [&host](Time now) { dynamic_cast<Readout&>(host.get_node()).request_exit(now); });
   }
-  // The caller may be a task of that process, which must not stop inside it.
+  schedule_exit(process, outage);
+}
+
+// The caller may be a task of that process, which must not stop inside it.
+void Cluster::schedule_exit(NodeId process, Duration outage) {
   simulator_.schedule(1ms, [=, this, generation = get_process(process).get_generation()] {
     poll_exit(process, generation, outage);
   });

@@ -63,6 +63,8 @@ class Cluster {
   std::map<NodeId, std::string> program_errors;
   /// If set, sees each node that accepts a RestartRequest, before it stops.
   std::function<void(NodeId)> on_planned_restart;
+  /// Added to the outage of a readout that a RestartRequest restarts, as by a slow `create`.
+  Duration readout_start_delay{};
 
   /// Does nothing if `node` is running. Both act on all sources of a readout process.
   void start_node(NodeId node);
@@ -79,6 +81,8 @@ class Cluster {
  private:
   void start_host(NodeId node);
   void add_restart_gate(NodeId node);
+  void renew_restart_request(NodeId process);
+  void schedule_exit(NodeId process, Duration outage);
   void restart_on_request(NodeId node);
   void stop_host(NodeId node, StopMode mode);
   void stop_readout(NodeId node, StopMode mode);

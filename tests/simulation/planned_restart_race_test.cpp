@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "config/membership.h"
 #include "config/syntax/node_list.h"
 #include "format/time_accounting.h"
 #include "simulation/hardware_fixture.h"
@@ -18,6 +19,10 @@ class PlannedRestart : public HardwareFixture {
  protected:
   void start_hardware(const std::vector<std::string>& overrides = {}) {
     HardwareFixture::start_hardware(overrides);
+    record_steps();
+  }
+
+  void record_steps() {
     cluster->on_planned_restart = [this](NodeId node) {
       if (steps.empty() || simulator.get_time() > restart_time + 50ms) steps.emplace_back();
       restart_time = simulator.get_time();
@@ -233,6 +238,145 @@ TEST_P(PlannedRestart, TimeOutAndUndrainIfANodeHangs) {
   wait_for_events(10);
   cluster->start_node({Role::kFilter, 1});
   finish_test();
+}
+
+TEST_P(PlannedRestart, KeepBufferedEventsWhileAReadoutStartsSlowly) {
+  bool is_farm_stalled = false;
+  start_cluster({"cluster.readouts=4", "cluster.sources_per_process=2", "cluster.filters=2"},
+                {.should_hold = [&](uint16_t, EventNumber) { return is_farm_stalled; }});
+  record_steps();
+  const Duration source_timeout = cluster->get_config().manager.source_timeout;
+  cluster->readout_start_delay = 6 * source_timeout;
+  is_farm_stalled = true;
+  begin_restart({kReadout0});
+  wait_for("the exit", [&] { return !cluster->get_process(kReadout0).is_running(); });
+  // The filters must pull their events again.
+  for (const NodeId filter : {kFilter0, {Role::kFilter, 1}}) restart_node(filter, StopMode::kKill);
+  is_farm_stalled = false;
+  simulator.run_for(2 * source_timeout);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  expect_success();
+  finish_test();
+}
+
+TEST_P(PlannedRestart, DeclareAReadoutDownOnceItsRestartIsCancelled) {
+  start_hardware();
+  cluster->readout_start_delay = 10 * cluster->get_config().manager.source_timeout;
+  begin_restart({kReadout1});
+  wait_for("the exit", [&] { return !cluster->get_process(kReadout1).is_running(); });
+  execute_command(*cluster, {Command::kCancelRestart});
+  wait_for("the source is down", [&] { return get_status().readouts[1].down; });
+  EXPECT_FALSE(cluster->get_process(kReadout1).is_running());
+  cluster->start_node(kReadout1);
+  finish_test();
+}
+
+TEST_P(PlannedRestart, ReadAllFragmentsOfASlowSourceBeforeTheExit) {
+  start_cluster({"trigger.rate=50Hz", "manager.source_timeout=5s"},
+                {.fragment_intervals = {{1, 50ms}}});
+  record_steps();
+  wait_for("the source is 2 s behind", [&] {
+    const ClusterStatus status = get_status();
+    return status.triggered > status.readouts[1].status.resolved_below + 40;
+  });
+  begin_restart({kReadout1});
+  expect_success();
+  finish_test();
+}
+
+TEST_P(PlannedRestart, KeepAReadoutUntilTheTriggerNodeHoldsTheTriggers) {
+  start_hardware({"trigger.rate=200Hz"});
+  cluster->on_planned_restart = [&](NodeId) {
+    simulator.schedule(0ns, [this] { cluster->stop_node(kTriggerId, StopMode::kKill); });
+  };
+  const uint64_t generation = cluster->get_process(kReadout1).get_generation();
+  begin_restart({kReadout1});
+  simulator.run_for(4s);
+  EXPECT_FALSE(cluster->get_process(kTriggerId).is_running());
+  EXPECT_EQ(cluster->get_process(kReadout1).get_generation(), generation);
+  cluster->start_node(kTriggerId);
+  expect_success();
+  finish_test();
+}
+
+TEST_P(PlannedRestart, ResumeTheTriggersIfTheRestartOfAWaitingReadoutIsCancelled) {
+  start_hardware({"trigger.rate=200Hz"});
+  cluster->on_planned_restart = [&](NodeId) { cluster->get_process(kTriggerId).pause(); };
+  const uint64_t generation = cluster->get_process(kReadout1).get_generation();
+  begin_restart({kReadout1});
+  simulator.run_for(2s);
+  execute_command(*cluster, {Command::kCancelRestart});
+  simulator.run_for(2s);
+  cluster->get_process(kTriggerId).resume();
+  simulator.run_for(2s);
+  wait_for_events(200);
+  EXPECT_EQ(cluster->get_process(kReadout1).get_generation(), generation);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+// A readout would wait for the step's timeout if one of these states gave it no final count.
+TEST_P(PlannedRestart, RestartReadoutsThatArePausedMaskedOrBetweenRuns) {
+  start_cluster({}, {.has_trigger_types = true},
+                GetParam() % 2 == 0 ? std::optional(HardwareSettings{}) : std::nullopt);
+  record_steps();
+  for (const Command& command : {Command{.kind = Command::kMask, .target = kReadout1},
+                                 Command{Command::kPause}, Command{Command::kStop}}) {
+    execute_command(*cluster, command);
+    entries.clear();
+    begin_restart({kReadout0, kReadout1, {Role::kReadout, 2}});
+    EXPECT_EQ(finish_restart(5s).error, "");
+    for (const SourceId source : {0, 2})
+      EXPECT_EQ(get_status().readouts[source].missing.get_total(), 0);
+  }
+}
+
+TEST_P(PlannedRestart, FailIfTheNewProcessCrashesBeforeItsFirstReport) {
+  start_hardware();
+  cluster->readout_start_delay = 500ms;
+  begin_restart({kReadout1});
+  wait_for("the exit", [&] { return !cluster->get_process(kReadout1).is_running(); });
+  cluster->start_node(kReadout1);
+  restart_node(kReadout1, StopMode::kKill);
+  EXPECT_EQ(finish_restart().error, "the new process has failed on readout:1");
+  EXPECT_THAT(list_steps(), ElementsAre("readout:1"));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, RestartANodeThatHasCrashedBeforeItsStep) {
+  start_hardware();
+  begin_restart({kFilter0, kStorage0});
+  wait_for("the first step", [&] { return !steps.empty(); });
+  restart_node(kStorage0, StopMode::kKill);
+  expect_success();
+  EXPECT_THAT(list_steps(), ElementsAre("filter:0", "storage:0"));
+  finish_test();
+}
+
+TEST_P(PlannedRestart, KeepTheLastManagerUntilAStandbyIsReady) {
+  start_hardware();
+  const NodeId leader = cluster->get_leader();
+  const NodeId standby{Role::kManager, static_cast<uint16_t>(1 - leader.index)};
+  cluster->stop_node(standby, StopMode::kKill);
+  begin_restart({leader});
+  simulator.run_for(3s);
+  EXPECT_THAT(steps, testing::IsEmpty());
+  cluster->start_node(standby);
+  expect_success();
+  finish_test();
+}
+
+TEST_P(PlannedRestart, SkipAFilterThatIsRetiredDuringTheRestart) {
+  start_hardware({"cluster.filters=3"});
+  const NodeId retired_filter{Role::kFilter, 2};
+  begin_restart({kFilter0, retired_filter});
+  wait_for("the first step", [&] { return !steps.empty(); });
+  cluster->stop_node(retired_filter, StopMode::kKill);
+  Membership members = get_membership(cluster->get_config());
+  members.retired_nodes = {retired_filter};
+  Process& manager = cluster->get_process(cluster->get_leader());
+  manager.post(0ns, [&](Time now) { manager.get_node().handle_membership(members, now); });
+  expect_success();
+  EXPECT_THAT(list_steps(), ElementsAre("filter:0"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PlannedRestart, testing::Range<uint64_t>(0, 5));

@@ -3,9 +3,9 @@
 namespace talvik {
 
 RestartReport RestartGate::answer_request(const RestartRequest& request, Time now) {
-  const bool had_accepted = responder_.get_accepted_id() != 0;
   RestartReport report = responder_.answer_request(request);
-  if (!had_accepted && responder_.get_accepted_id() != 0) process_.request_stop(now);
+  if (request.action == RestartRequest::kRestart && responder_.get_accepted_id() == request.id)
+    process_.request_stop(now);
   report.is_ready = process_.is_ready();
   return report;
 }

@@ -8,7 +8,7 @@ namespace talvik {
 class RestartGate final : public Node {
  public:
   struct Process {
-    std::function<void(Time)> request_stop;  ///< Called once, when it has accepted a restart.
+    std::function<void(Time)> request_stop;  ///< Called for each request that it accepts.
     std::function<bool()> is_ready = [] { return true; };  ///< See RestartReport.
   };
 

@@ -350,6 +350,8 @@ void ActiveManager::advance_restart(Time now) {
     fill_cluster_status(status, now);
     restarts_.advance(status, now);
   }
+  for (const SourceId source : restarts_.list_restarting_sources())
+    sources_.restart_timeout(source, now);
   const std::vector<NodeId>& drained_nodes = restarts_.get_drained_nodes();
   if (drained_nodes == drained_nodes_) return;
   const auto set_drained = [this](NodeId node, bool is_drained) {

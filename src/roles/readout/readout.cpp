@@ -29,6 +29,8 @@ constexpr Duration kMaxTriggerDelay = 200ms;
 constexpr int kReconnectTimeoutDivisor = 4;
 // Below the time after which a launcher sends SIGKILL.
 constexpr Duration kExitTimeout = 1s;
+// The active manager repeats its request every 100 ms.
+constexpr Duration kRestartRequestLifetime = 1s;
 
 }  // namespace
 
@@ -110,6 +112,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 }
 
 Time Readout::advance(Time now) {
+  if (now >= restart_expiry_time_) cancel_restart();
   if (deferred_query_ && !has_unresolved_triggers())
     apply_query(*std::exchange(deferred_query_, {}), now);
   if (controller_.is_started()) reconnect_silent_source();
@@ -139,7 +142,7 @@ Time Readout::advance(Time now) {
   return std::min({transition_time, raw_time, extension_time, has_work ? now : kNever,
                    send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever,
-                   now < exit_deadline_ ? exit_deadline_ : kNever});
+                   now < exit_deadline_ ? exit_deadline_ : kNever, restart_expiry_time_});
 }
 
 bool Readout::is_waiting_for_source() const {
@@ -154,11 +157,31 @@ bool Readout::is_needed_by_run() const {
 }
 
 void Readout::request_exit(Time now) {
+  if (std::exchange(restart_expiry_time_, kNever) != kNever) exit_deadline_ = kNever;
   exit_deadline_ = std::min(exit_deadline_, now + kExitTimeout);
   is_credit_due_ = true;
 }
 
+void Readout::request_restart(Time now) {
+  if (exit_deadline_ == kNever) {
+    request_exit(now);
+  } else if (restart_expiry_time_ == kNever) {
+    return;  // request_exit takes precedence.
+  }
+  restart_expiry_time_ = now + kRestartRequestLifetime;
+}
+
+// Only a new connection ends the hold, and drops a HoldConfirmation that is on its way.
+void Readout::cancel_restart() {
+  exit_deadline_ = restart_expiry_time_ = kNever;
+  final_count_.reset();
+  transport_.disconnect(kTriggerId);
+}
+
 bool Readout::can_exit(Time now) const {
+  const bool is_source_in_use =
+      is_needed_by_run() && controller_.is_started() && source_state_ != SourceState::kSilent;
+  if (restart_expiry_time_ != kNever && is_source_in_use && awaits_fragments()) return false;
   const bool awaits_hold = has_query_ && awaits_fragments();
   return exit_deadline_ != kNever &&
          (now >= exit_deadline_ || (!awaits_hold && !has_unsaved_raw_fragments()));

@@ -41,8 +41,11 @@ class Readout final : public Node, private FragmentStore {
   bool is_needed_by_run() const;
   /// Asks the trigger for a hold, which lasts until the next process of this source grants credit.
   void request_exit(Time now);
-  /// True after request_exit, unless it has_unsaved_raw_fragments, or awaits_fragments while it is
-  /// connected to the trigger. It waits for at most 1 s.
+  /// Likewise, but the request and its hold end unless it is repeated within 1 s.
+  void request_restart(Time now);
+  /// True after either request, unless it has_unsaved_raw_fragments, or awaits_fragments while it
+  /// is connected to the trigger. It waits for at most 1 s, except that request_restart waits
+  /// without a limit for the fragments of a working source that the run needs.
   bool can_exit(Time now) const;
   /// False if no run is open, or it has all fragments up to a hold of the trigger.
   bool awaits_fragments() const;
@@ -70,6 +73,7 @@ class Readout final : public Node, private FragmentStore {
   }
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }
   void update_source_state();
+  void cancel_restart();
   bool enter_run(RunNumber run);
   void create_buffer(RunNumber run, EventNumber first_event,
                      std::optional<FragmentBuffer::Contents> contents = {});
@@ -139,6 +143,7 @@ class Readout final : public Node, private FragmentStore {
   bool is_credit_due_ = false;
   Time credit_time_;
   Time exit_deadline_ = kNever;             // Set by request_exit.
+  Time restart_expiry_time_ = kNever;       // Set by request_restart.
   std::optional<EventNumber> final_count_;  // The trigger fires only the lower events.
   bool is_status_due_ = false;
   bool has_reported_lag_ = false;  // `status_` lacks events that had fired before the previous one.

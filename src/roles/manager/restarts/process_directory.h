@@ -33,6 +33,8 @@ class ProcessDirectory {
   bool is_ready(NodeId process, Time now) const;
   void send_request(NodeId process, const RestartRequest& request, Time now);
   void handle_report(NodeId process, RestartReport report, Time now);
+  /// The process counts as unchecked until its next report.
+  void discard_check(NodeId process) { reports_[process].report.checked_id = 0; }
   /// Call it periodically. No connection tells the build of an etcd member.
   void query_etcd_members(Time now);
 

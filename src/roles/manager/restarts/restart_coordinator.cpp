@@ -36,6 +36,7 @@ bool RestartCoordinator::is_due(Time now) const {
 
 void RestartCoordinator::advance(const ClusterStatus& status, Time now) {
   poll_time_ = now + kPollInterval;
+  if (remove_former_members()) return;
   const RestartView view{settings_, status, processes_, ledger_.restart.value, now};
   for (const NodeId node : view.restart.remaining_nodes) {
     const RestartReport& report = processes_.get_report(node);
@@ -45,9 +46,9 @@ void RestartCoordinator::advance(const ClusterStatus& status, Time now) {
     }
   }
   std::string& wait = step_.wait_reason;
-  if (step_.phase == Phase::kChecking) wait = check_programs(view);
-  if (step_.phase == Phase::kAwaitingSubstitutes) wait = await_substitutes(view);
-  if (step_.phase == Phase::kDraining) wait = drain_nodes(view);
+  if (step_.phase != Phase::kRestarting) wait = check_programs(view);
+  if (wait.empty() && step_.phase == Phase::kAwaitingSubstitutes) wait = await_substitutes(view);
+  if (wait.empty() && step_.phase == Phase::kDraining) wait = drain_nodes(view);
   if (step_.phase == Phase::kRestarting) wait = restart_nodes(view);
   if (wait.empty()) return finish_step();
   const Duration timeout = kStepTimeout + settings_.selection_create_timeout;
@@ -55,20 +56,41 @@ void RestartCoordinator::advance(const ClusterStatus& status, Time now) {
     fail_restart(fmt::format("it has waited {} s for {}", timeout / 1s, wait));
 }
 
-// No node restarts before all can, so a program that is wrong on one host changes nothing.
+bool RestartCoordinator::is_unchecked(NodeId node) const {
+  const RestartReport& report = processes_.get_report(node);
+  const uint64_t id = ledger_.restart.value.id;
+  return report.checked_id != id && report.started_id != id;
+}
+
+bool RestartCoordinator::remove_former_members() {
+  const std::vector<NodeId> processes = processes_.list_processes();
+  NodeRestart next = ledger_.restart.value;
+  const auto has_left = [&](NodeId node) { return !std::ranges::binary_search(processes, node); };
+  if (std::erase_if(next.remaining_nodes, has_left) == 0) return false;
+  step_.result = std::move(next);
+  return true;
+}
+
+// No node restarts before all can, so a program that is wrong on one host changes nothing. The
+// nodes of the step answer again until their restart, because a crash may have replaced them.
 std::string RestartCoordinator::check_programs(const RestartView& view) {
-  const std::vector<NodeId> unchecked =
-      select_nodes_if(view.restart.remaining_nodes, [&](NodeId node) {
-        const RestartReport& report = processes_.get_report(node);
-        return report.checked_id != view.restart.id && report.started_id != view.restart.id;
-      });
-  send_requests(std::span(unchecked).first(std::min(unchecked.size(), kMaxConcurrentChecks)),
-                RestartRequest::kCheck, view.now);
-  if (unchecked.empty()) {
+  const auto list_unchecked = [this](const std::vector<NodeId>& nodes) {
+    return select_nodes_if(nodes, std::bind_front(&RestartCoordinator::is_unchecked, this));
+  };
+  std::vector<NodeId> unchecked = list_unchecked(view.restart.remaining_nodes);
+  if (step_.phase == Phase::kChecking && unchecked.empty()) {
     step_.nodes = choose_step(view);
+    for (const NodeId node : step_.nodes) processes_.discard_check(node);
     enter_phase(Phase::kAwaitingSubstitutes, view.now);
-    return {};
   }
+  if (step_.phase == Phase::kChecking) {
+    send_requests(std::span(unchecked).first(std::min(unchecked.size(), kMaxConcurrentChecks)),
+                  RestartRequest::kCheck, view.now);
+  } else {
+    send_requests(step_.nodes, RestartRequest::kCheck, view.now);
+    unchecked = list_unchecked(step_.nodes);
+  }
+  if (unchecked.empty()) return {};
   return describe_wait("the check of the installed program on", unchecked) +
          " (a process that hangs cannot restart itself; kill that process on its host)";
 }
@@ -97,15 +119,18 @@ std::string RestartCoordinator::restart_nodes(const RestartView& view) {
   const auto is_old = [&](NodeId node) {
     return processes_.get_report(node).started_id != view.restart.id;
   };
-  // Another attempt would cost as much, and hide the defect.
-  if (const auto crashed = select_nodes_if(step_.restarted_nodes, is_old); !crashed.empty()) {
+  // Only a supervisor starts an unchecked process. Another attempt would cost as much, and hide
+  // the defect.
+  const std::vector<NodeId> crashed =
+      select_nodes_if(step_.nodes, std::bind_front(&RestartCoordinator::is_unchecked, this));
+  if (!crashed.empty()) {
     fail_restart(describe_wait("the new process has failed on", crashed));
     return "the end of the restart";
   }
-  step_.restarted_nodes = select_nodes_if(step_.nodes, std::not_fn(is_old));
   step_.drained_nodes = select_nodes_if(step_.drained_nodes, is_old);
   const std::vector<NodeId> old_nodes = select_nodes_if(step_.nodes, is_old);
-  send_requests(step_.restarted_nodes, RestartRequest::kQuery, view.now);
+  send_requests(select_nodes_if(step_.nodes, std::not_fn(is_old)), RestartRequest::kQuery,
+                view.now);
   send_requests(old_nodes, RestartRequest::kRestart, view.now);
 
   std::string wait = describe_wait("the new process of", old_nodes);
@@ -169,6 +194,28 @@ void RestartCoordinator::handle_commit(const LedgerEntry& entry, Time now) {
   for (const LedgerRecord& record : entry.records) {
     if (std::holds_alternative<NodeRestart>(record)) step_ = {.start_time = now};
   }
+}
+
+std::vector<SourceId> RestartCoordinator::list_restarting_sources() const {
+  const NodeRestart& restart = ledger_.restart.value;
+  const auto is_readout = [](NodeId node) { return node.role == Role::kReadout; };
+  if (!restart.is_in_progress() || !std::ranges::all_of(restart.remaining_nodes, is_readout))
+    return {};
+  const auto is_restarting = [&](NodeId node) {
+    if (step_.phase == Phase::kRestarting) {
+      return std::ranges::binary_search(step_.nodes, node) &&
+             processes_.get_report(node).started_id != restart.id;
+    }
+    return step_.is_inherited && std::ranges::binary_search(restart.remaining_nodes, node) &&
+           is_unchecked(node);
+  };
+  std::vector<SourceId> sources;
+  for (SourceId source = 0; source < settings_.source_count; ++source) {
+    if (!ledger_.is_down(source) &&
+        is_restarting({Role::kReadout, settings_.first_sources[source]}))
+      sources.push_back(source);
+  }
+  return sources;
 }
 
 RestartProgress RestartCoordinator::get_progress() const {

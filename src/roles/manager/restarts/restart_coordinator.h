@@ -12,7 +12,10 @@ class RestartCoordinator {
   /// The references must outlive it.
   RestartCoordinator(const ManagerSettings& settings, const LedgerState& ledger,
                      ProcessDirectory& processes, Time now)
-      : settings_(settings), ledger_(ledger), processes_(processes), step_{.start_time = now} {}
+      : settings_(settings),
+        ledger_(ledger),
+        processes_(processes),
+        step_{.start_time = now, .is_inherited = true} {}
 
   /// True if `advance` is to be called.
   bool is_due(Time now) const;
@@ -22,16 +25,19 @@ class RestartCoordinator {
 
   /// The filters or storage nodes that are to get no new work.
   const std::vector<NodeId>& get_drained_nodes() const { return step_.drained_nodes; }
+  /// Returns the sources whose readout may be between two processes on a manager's request. Their
+  /// buffers survive, so the timeout of the step replaces `source_timeout`.
+  std::vector<SourceId> list_restarting_sources() const;
   RestartProgress get_progress() const;
 
  private:
   enum class Phase : uint8_t { kChecking, kAwaitingSubstitutes, kDraining, kRestarting };
   struct Step {
     Time start_time;
+    bool is_inherited = false;  // The previous manager may have requested restarts.
     Phase phase = Phase::kChecking;
     std::vector<NodeId> nodes;
     std::vector<NodeId> drained_nodes;
-    std::vector<NodeId> restarted_nodes;
     Time phase_time;
     Time settle_start_time = kNever;
     std::pair<RunNumber, EventNumber> fired_end;  // At the end of the settling time.
@@ -39,6 +45,12 @@ class RestartCoordinator {
     std::string wait_reason = "the next step";
     std::optional<NodeRestart> result;  // Until it is committed.
   };
+
+  /// True unless the latest report of `node` is from a process that the restart has checked or
+  /// started.
+  bool is_unchecked(NodeId node) const;
+  /// Returns true if it has removed a node that has left the cluster from the restart.
+  bool remove_former_members();
 
   // Each returns what the step waits for, or an empty string once its phase is complete.
   std::string check_programs(const RestartView& view);

@@ -76,14 +76,20 @@ std::vector<NodeId> choose_step(const RestartView& view) {
 }
 
 std::vector<NodeId> list_substitutes(const RestartView& view, const std::vector<NodeId>& step) {
+  const Role role = step.front().role;
+  // Only the trigger node can hold the triggers for a readout.
+  if (role == Role::kReadout) return {kTriggerId};
+  if (role == Role::kFilter) return {};
   std::vector<NodeId> nodes = view.processes.list_processes();
   std::erase_if(nodes, [&](NodeId node) {
-    if (node.role != step.front().role || std::ranges::binary_search(step, node)) return true;
-    // The copies of a storage node that is down are restored elsewhere, as the others report.
-    if (node.role == Role::kStorage) return !view.status.storage_nodes[node.index].up;
-    if (node.role == Role::kManager) return view.processes.find_build(node, view.now) == nullptr;
-    return node.role != Role::kEtcd;
+    return node.role != role || std::ranges::binary_search(step, node);
   });
+  const auto is_absent = [&](NodeId node) {
+    // The copies of a storage node that is down are restored elsewhere, as the others report.
+    if (role == Role::kStorage) return !view.status.storage_nodes[node.index].up;
+    return role == Role::kManager && view.processes.find_build(node, view.now) == nullptr;
+  };
+  if (!std::ranges::all_of(nodes, is_absent)) std::erase_if(nodes, is_absent);
   return nodes;
 }
 

@@ -53,6 +53,10 @@ class SourceMonitor {
                        bool is_filter_unused, Time now);
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);
+  /// Likewise for `source` alone, whose readout is absent on request.
+  void restart_timeout(SourceId source, Time now) {
+    sources_[source].contacts = SourceContacts(now);
+  }
   /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
   void update_times(const PeerState<TriggerStatus>& trigger, Time now);
 
