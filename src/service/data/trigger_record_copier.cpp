@@ -7,6 +7,7 @@
 #include "base/posix_file_system.h"
 #include "base/system.h"
 #include "format/histogram_file.h"
+#include "ledger/selection_version.h"
 #include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/data_source.h"
 
@@ -199,7 +200,8 @@ void TriggerRecordCopier::update_run(const Ledger& ledger, const RunIndex& index
     const std::lock_guard lock(mutex_);
     copy_deadline_ = std::min(copy_deadline_, get_monotonic_time() + kBlockCopyTimeout);
   }
-  runs_[index.start.run] = {std::move(files), block_count, index.state == RunState::kStopped};
+  runs_[index.start.run] = {std::move(files), block_count, index.state == RunState::kStopped,
+                            /*is_partial=*/false, has_histograms(index.menus.menu.version)};
 }
 
 void TriggerRecordCopier::copy_from_trigger() {
@@ -298,7 +300,13 @@ void TriggerRecordCopier::publish_progress(const LedgerSummary& summary) {
   // A complete check releases a retired disk, which may have the only files of a partial run.
   const bool has_partial_run =
       std::ranges::any_of(runs_, [](const auto& pair) { return pair.second.is_partial; });
-  const bool is_complete = first_uncopied_run > summary.run && !has_scrub && !has_partial_run;
+  std::vector<RunNumber> histogram_runs;
+  for (const auto& [number, run] : runs_) {
+    if (run.has_histograms) histogram_runs.push_back(number);
+  }
+  const bool is_complete = first_unread_run_ > summary.run &&
+                           histogram_copier_.update_copies(config_, summary, histogram_runs) &&
+                           first_uncopied_run > summary.run && !has_scrub && !has_partial_run;
   const bool is_open = summary.run > 0 && summary.state != RunState::kStopped;
   const std::lock_guard lock(mutex_);
   copy_deadline_ = kNever;

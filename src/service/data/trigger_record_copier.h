@@ -9,6 +9,7 @@
 #include "base/disk.h"
 #include "config/config.h"
 #include "offline/reader/luminosity/trigger_index.h"
+#include "service/data/histogram_copier.h"
 #include "wire/storage_messages.h"
 
 namespace talvik {
@@ -47,6 +48,7 @@ class TriggerRecordCopier {
     uint32_t final_block_count = 0;
     bool is_stopped = false;  ///< The other members no longer change.
     bool is_partial = false;  ///< `index` lacks the entries of a lost ledger file.
+    bool has_histograms = false;
   };
 
   /// A final file of which this node is not known to have the original.
@@ -94,6 +96,7 @@ class TriggerRecordCopier {
   const NodeFilesPointer files_;
   std::unique_ptr<FileSystem> disk_;
   std::stop_source stop_source_;
+  HistogramCopier histogram_copier_{node_, stop_source_.get_token()};
   NodeFilesPointer trigger_;
   LedgerSummary summary_;  // Of the last pass.
   std::map<RunNumber, Run> runs_;

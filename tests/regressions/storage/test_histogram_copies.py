@@ -19,6 +19,18 @@ def take_run_with_histograms(cluster, settings):
                    for path in cluster.data_directory.glob("storage-*/histograms/*/*.tvh")})
 
 
+def test_keep_histograms_through_the_retirement_of_both_their_nodes(cluster):
+    settings = {**create_settings(), "cluster.storage_nodes": 4}
+    nodes = take_run_with_histograms(cluster, settings)[:2]
+    for count, node in enumerate(nodes, start=1):
+        scenario = cluster.write_scenario({**settings, "cluster.retired": nodes[:count]})
+        result = cluster.call("reload", scenario, "--data", cluster.data_directory)
+        assert f"{node} has stopped" in result.stdout + result.stderr
+        shutil.rmtree(cluster.data_directory / node.replace(":", "-"))
+        cluster.wait_for_status(lambda status: status["settled"])
+    assert query_json(cluster, "histograms", "--run", 1)["is_complete"]
+
+
 def test_retire_no_run_whose_histograms_may_be_on_a_silent_node(cluster, tmp_path):
     settings = {**create_settings(), **NO_RESTARTS, "cluster.storage_nodes": 3}
     take_run_with_histograms(cluster, settings)
