@@ -4,8 +4,15 @@
 #include "base/log.h"
 #include "node/source_watcher.h"
 #include "plugin/plugin_source.h"
+#include "plugin/plugin_table.h"
 
 namespace talvik {
+namespace {
+
+/// A manager that works has named the masks by then.
+constexpr Duration kManagerContactTimeout = 2s;
+
+}  // namespace
 
 ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths& paths,
                                EventLoop& loop, TcpTransport& transport, SourceWrapper wrap_source)
@@ -15,12 +22,9 @@ ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths&
       run_lock_(paths.run_lock) {
   const SharedMemory& memory = buffer_file_.get_memory();
   if (read_buffer_flag(memory.get_descriptor())) mark_needed(true);
-  bool registers_memory = false;
-  for (const NodeId node : nodes_) {
-    auto& source = sources_.emplace_back(create_plugin_source(config, node.index));
-    if (wrap_source != nullptr) source = wrap_source(std::move(source), config, node.index);
-    registers_memory |= source->get_properties().registers_memory;
-  }
+  create_sources(config, wrap_source);
+  const bool registers_memory = std::ranges::any_of(
+      sources_, [](const auto& source) { return source->get_properties().registers_memory; });
   allocation_ = std::async(std::launch::async, [this, &memory] {
     for (const auto& [settings, offset] : buffer_file_.get_parts())
       memory.populate(settings.layout.get_base_size() - settings.reserve_size, offset);
@@ -44,9 +48,54 @@ ReadoutProcess::ReadoutProcess(const Config& config, NodeId id, const NodePaths&
   }
 }
 
+void ReadoutProcess::create_sources(const Config& config, SourceWrapper wrap_source) {
+  for (const NodeId node : nodes_) {
+    try {
+      auto source = create_plugin_source(config, node.index);
+      if (wrap_source != nullptr) source = wrap_source(std::move(source), config, node.index);
+      sources_.push_back(std::move(source));
+    } catch (const PluginCreateError& error) {
+      if (create_errors_.size() + 1 == nodes_.size()) throw;
+      create_errors_[sources_.size()] = fmt::format("source={}: {}", node.index, error.what());
+      spdlog::error("starting without source={}: {}", node.index, error.what());
+      sources_.push_back(create_unavailable_source(
+          config, node.index,
+          fmt::format("{}; once its device works, run `talvik ctl restart {}`", error.what(),
+                      format_node_id(nodes_.front()))));
+    }
+  }
+  start_time_ = get_monotonic_time();
+}
+
+// Only a new process can repeat a `create`, which may block, without stalling the other sources.
+// In a run, this one first stays until the manager has timed the source out, and may have masked
+// it.
+Time ReadoutProcess::retry_failed_create(Time now) {
+  if (is_stopping_ || exit_error_) return kNever;
+  const auto unmasked = std::ranges::find_if(
+      create_errors_, [this](const auto& entry) { return !readouts_[entry.first].is_masked(); });
+  if (unmasked == create_errors_.end()) return kNever;
+  const bool has_manager = std::ranges::all_of(readouts_, &Readout::has_manager);
+  const bool is_needed = read_buffer_flag(buffer_file_.get_memory().get_descriptor());
+  if (is_needed && !has_manager) return kNever;
+  const Duration source_timeout = buffer_file_.get_parts().front().settings.buffer.source_timeout;
+  const Time exit_time = start_time_ + (is_needed ? 2 * source_timeout : 0s) +
+                         (is_needed || !has_manager ? kManagerContactTimeout : 0s);
+  if (now < exit_time) return exit_time;
+  exit_error_ = unmasked->second;
+  for (Readout& readout : readouts_) readout.request_exit(now);
+  return now;
+}
+
+void ReadoutProcess::check_exit_cause() const {
+  if (exit_error_ && !is_stopping_) throw PluginCreateError(*exit_error_);
+}
+
 void ReadoutProcess::watch_sources() {
   for (size_t index = 0; index < nodes_.size(); ++index)
     watch_source(loop_, sources_[index]->get_properties().descriptor, readouts_[index]);
+  if (!create_errors_.empty())
+    loop_.add_poller(std::bind_front(&ReadoutProcess::retry_failed_create, this));
   loop_.add_poller([this](Time now) {
     const auto can_exit = [now](const Readout& readout) { return readout.can_exit(now); };
     if (!std::ranges::all_of(readouts_, can_exit)) return kNever;
@@ -60,6 +109,7 @@ void ReadoutProcess::watch_sources() {
 }
 
 void ReadoutProcess::request_exit(Time now) {
+  is_stopping_ = true;
   for (Readout& readout : readouts_) readout.request_exit(now);
 }
 

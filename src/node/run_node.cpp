@@ -133,6 +133,7 @@ class NodeProcess {
     ReadoutProcess readouts(config_, id_, paths_, loop_, transport_, wrap_source);
     readouts_ = &readouts;
     run_loop(readouts.get_first_readout(), [&] { readouts.watch_sources(); });
+    readouts.check_exit_cause();
   }
 
   void run_manager() {

@@ -131,6 +131,28 @@ class Abi2Source final : public FragmentSource {
       .struct_size = sizeof(talvik_source_properties), .descriptor = -1, .buffer_count = 1};
 };
 
+class UnavailableSource final : public FragmentSource {
+ public:
+  UnavailableSource(SourceProperties properties, std::string error)
+      : properties_(std::move(properties)), error_(std::move(error)) {}
+
+  SourceProperties get_properties() const override { return properties_; }
+  TransitionResult apply_transition(const talvik_transition& /*transition*/,
+                                    Time /*now*/) override {
+    return {TransitionResult::kFailed, error_};
+  }
+  SourceHealth get_health() override { return {SourceHealth::kError, error_}; }
+
+ private:
+  SourceProperties properties_;
+  std::string error_;
+};
+
+std::pair<const char*, const char*> get_name_and_version(const Config& config, SourceId source) {
+  return std::visit([](const auto& plugin) { return std::pair(plugin.name, plugin.version); },
+                    open_table(get_source_library_path(config, source)));
+}
+
 }  // namespace
 
 std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, SourceId source) {
@@ -157,10 +179,15 @@ std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, Sourc
                             set_fragment_checksum, type_sizes.data(), type_sizes.size()});
 }
 
+std::unique_ptr<FragmentSource> create_unavailable_source(const Config& config, SourceId source,
+                                                          std::string error) {
+  const auto [name, version] = get_name_and_version(config, source);
+  return std::make_unique<UnavailableSource>(SourceProperties{.name = name, .version = version},
+                                             std::move(error));
+}
+
 std::string describe_source_plugin(const Config& config, SourceId source) {
-  const auto [name, version] =
-      std::visit([](const auto& plugin) { return std::pair(plugin.name, plugin.version); },
-                 open_table(get_source_library_path(config, source)));
+  const auto [name, version] = get_name_and_version(config, source);
   const nlohmann::json description{{"source", {{"name", name}, {"version", version}}}};
   return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

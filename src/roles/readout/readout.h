@@ -37,6 +37,9 @@ class Readout final : public Node, private FragmentStore {
   bool is_waiting_for_source() const;
   void handle_source_input() { read_time_ = Time{}; }
   bool has_manager() const { return manager_.is_connected(); }
+  bool is_masked() const {
+    return std::ranges::binary_search(manager_.get_status().masked_sources, settings_.source);
+  }
   /// True if a run is open, and the source is not masked for all of its undecided events.
   bool is_needed_by_run() const;
   /// Asks the trigger for a hold, which lasts until the next process of this source grants credit.
