@@ -3,7 +3,7 @@
 ## The problem
 
 CI refused the work after b35095bc three times, for tests that failed now and then, so b35095bc became the release. That work has
-the slot pools, the outage memory and the planned restarts, and it changes 1,139 files. Testers (models) had meanwhile found 120 bugs in b35095bc.
+the slot pools, the outage memory and the planned restarts, and it changes 1,139 files. Testers (models) had meanwhile found 119 bugs in b35095bc.
 
 | Option | Why not, or why |
 |---|---|

@@ -1,6 +1,6 @@
 # Leads
 
-Suspected bugs and untested cases that testers (models) noted up to commit 35c09291. None has a test, and few were checked again.
+Suspected bugs and untested cases that testers (models) noted: first those up to commit 35c09291, then [the later ones](#noted-at-b35095bc-and-after). None has a test, and few were checked again.
 **Seen** means observed once or twice; the others come from reading the code. Remove a lead when it is fixed, disproved or listed in
 [known-issues.md](../docs/known-issues.md).
 
@@ -17,36 +17,26 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - Seen: hardware that misses a resume counts no vetoes, so a run with 60% dead time had a recorded fraction of 100%. [timeline]
 - Seen: commands in a run's first second, with a restart of all managers, gave a `paused_time_s` of 2.74 for 6.55, and of 4.52 for 0.46. [automasks]
 - Seen: after `restore-log` of a hardware run, a lost pause became dead time, and a lost resume became paused time. [volumes]
-- Seen: the generator gives type 0 to a trigger whose type is at `max_in_flight`, which raises type 0's rate in good blocks. [coldstarts]
 - Seen: with every source masked, a pending `unmask` let the generator make up for a hang with events that had no fragment. [outcomes]
-- Seen: a source with `has_flow_control` under threefold overload had no dead time, and latencies above 30 s. [connectors]
 - A true burst of vetoes in an outage of the trigger node, over 8 times `trigger.rate`, is removed as a counter jump. [witnesses]
 - Hardware with slow counters overstates `dead_time_by_type`. [intervals]
 - If a manager's monotonic clock stops, as in a suspended machine, the readouts date the next start too early. [intervals]
 - `dead_time_seconds_total` can fall once after a partition with a pause. [timeline]
-- The summary of an open run computes `recorded_fraction` from all outcomes, but only from the vetoes of closed blocks. [exports]
 - If all readouts are down when the generator returns without its disk, the trigger types stay unknown. [intervals]
 - `status.triggered` lags while a new manager adopts assignments, which with a stalled trigger disk may give `not_triggered` for a fired event. [outcomes]
 
 **Selection**
 - A readout that restarts with another version of its plug-in leaves no record of that version. [exports]
-- Seen: `replay` of a destination whose streams are all reduced exits with 0 after 0 events. [connectors]
 
 **Readers and transfer**
-- `good-blocks DESTINATION` silently omits a complete run whose `blocks/` or `run.json` is absent. [results]
 - Seen: if only `blocks/` is restored at a destination, `complete.json` appears without the stream files. [receipts]
-- `copy --to` an existing copy compares only the run's start, so it may accept another history of the run. [backups]
-- `audit --config` never compares the archives with the managers' sequence, so it may be clean when all of them lack a run. [operations]
 - On a stopped host of a running cluster, `runs`, `log` and `good-blocks` with `--data` print its old ledger without a warning. [commands]
-- After a takeover, two transfers can publish a stream file and a manifest that disagree. [losses]
 - A transfer drops its error about a damaged second destination if another one retires the run meanwhile. [analysis]
 - A transfer silently drops its report of recovered events if its user lacks the token for commands. [losses]
 - Seen: in an open run, events had `flags` 0 at first and `LATENCY_BOUND` later. [exports]
 
 **Commands and alarms**
 - Seen: `ctl start` that races with `talvik down` leaves an open run, and `down` exits with 0. [operations]
-- `talvik down FILE` looks only at the first local `[[host]]` table, and can exit with 0 while the nodes of a second one run. [operations]
-- A standby with another token answers 401, which ends `ctl` with status 2 while its first attempt may still commit. [commands]
 - `talvik status` does not show that its answer was unconfirmed. [commands]
 - `unmask 0-1 --from-event N` prints N although one source keeps an earlier scheduled unmask. [records]
 - A read error of a ledger file is answered like an absent file, so `ledger_loss` may rise for a file that exists. [ledgers]
@@ -64,10 +54,8 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 ## Could stop or slow the cluster
 
 **Storage and etcd**
-- Seen: two storage nodes that have both died cannot be retired, one by one or together. [runbooks, backups, disks]
 - Storage nodes that were added but never started count as absent at a cold start, and can outnumber the others. [coldstarts]
 - `/v1/runs/RUN/latency` asks only the lowest node that is up, so it fails while that archive is behind. [backups]
-- Seen: while all storage disks are full, or all syncs take over 4 s, `runs`, `log` and `event` fail even for archived runs. [commands, identity]
 - One unreadable staging file or a full disk blocks the archive at a `restore-log` entry for good. [identity]
 - The disk probe takes EMFILE and ENOMEM for a failed disk. [disks]
 - `close_stalled_transfer` counts any payload, so other traffic can keep a hung fetch open. [queues]
@@ -80,7 +68,6 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - Quarantined files and `replaced-member-*` directories are never deleted. [followers, identity]
 
 **Trigger, sources and filters**
-- A run never stops if the hardware counts an event after the record has ended the run. [core]
 - Seen: a repaired required source of a rare trigger type holds the run for 14 to 27 s. [sources]
 - Seen: with slow front ends, no trigger fired for 25 s after a restart of the trigger node and a resync. [sources]
 - Each reading with a new veto waits 20 ms, which hardware that always has vetoes pays in latency and credit. [witnesses]
@@ -89,10 +76,8 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - The first sample request assumes events of 1 MB, so events of 16 MiB may overflow a filter's send queue. [connectors]
 - Seen: with overloaded storage links on an overloaded host, up to 60% of the events were assigned twice. [commands]
 - Seen: recovery takes 5 to 8 s longer after the loss of all large packets, or of all packets of the etcd hosts. [records, requests]
-- Seen: in 30 minutes, the trigger node grew from 3 to 12 MB, and a storage node from 6 to 17 MB. [requests]
 
 **Tools and deployment**
-- Seen: `outcomes --config` and `summary --config` of a stopped run fail while the trigger node is paused or down. [connectors, archives]
 - Seen: `transfer --data` on a running cluster of `talvik node` processes fails in an open run. [archives]
 - Seen: one empty stream file makes `export` and `replay` fail for other runs in its directory, and one run without `records/` empties `runs DESTINATION`. [coldstarts, results]
 - Seen: followers that list two destinations in opposite orders remove each other's `partial/` directories. [destinations]
@@ -110,12 +95,77 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - If opening its log fails after more than 1 s, a node never logs. [queues]
 - `restore-log` refuses root if the nodes run as root below a user's directory, and advises the wrong user. [identity]
 
+## Noted at b35095bc and after
+
+### Could lose data
+- A retirement or a replacement does not hand over `unrecorded/`, so two of them discard the only copies of lost commits' events.
+- An exception while a restarted supervisor adopts its nodes, such as a failed start of the watchdog, ends them all and frees the buffers.
+- Seen: SIGTERM to a readout that lacked CPU time, or had 256 sources on a starved host, made events incomplete.
+- A histogram file is not read back from the destination's disk before a retirement.
+- The verification before a surplus copy is removed may read from the page cache.
+- A node that was down may skip a ledger file that its only peer has lost, although the untrimmed log still has its entries.
+- Seen: the directory of a running etcd member was deleted, and no alarm rose in 20 s. The member still counts as a copy of the log.
+
+### Could give a wrong answer
+- Seen: with trigger hardware, commands mixed with restarts gave 5 to 25 ms more dead time than the emulator's log, in 13 of 46 short runs.
+- Seen: a flipped bit in the hardware's veto or dead time counter added 64 vetoes to a good block, or cost up to 37 ms of live time with an uncertainty of 4 ms.
+- Seen: with a round trip of 60 ms to the hardware and `max_in_flight = 2`, `dead_time_by_type` was up to 60% too low in good blocks.
+- Seen: if the trigger is down and all managers that saw a start fail, a run of 5 s lasts 2.5 s, marked `unmeasured`.
+- Seen: incomplete events of an unlisted trigger type are not in `uncertain_events`.
+- Seen: a planned restart of filters or managers, and a filter's retirement, omit histogram fills.
+- Seen: a menu file without `plugin` switches to the built-in selection without a warning.
+- Seen: with `selection.exclusive`, `configure` or `apply` during a run starts a second worker beside the run's.
+- Seen: with `worker_threads`, forked children that abort, or `exit` in one slot, count against healthy events.
+- Seen: a stored event whose `select` crashed or timed out has no conditions version.
+- Seen: `talvik.list_runs` omits a transferred run without `run.json`, and the audit of a destination accepts a wrong `block_count`.
+- Seen: `outcomes` at a destination lists the holders from before a relocation. `read_events(stream=)` gives a stream's part there, but the whole event on the cluster.
+- Seen: `replay`, `export` and `dump` exit with 0 for `--first-event 200 --end-event 100`.
+- Seen: `subscribe` yields no event of a backlog, and then samples at a fifth of its rate for 5 s.
+- Seen: path names that are not UTF-8 make `/metrics` invalid, and merge in `summary`.
+- Seen: after its buffer is replaced, an XRootD server with all blocks gets `incomplete.json`.
+- `Run.read_outcome_chunks` ends after an error instead of continuing behind the gap. A histogram query beyond the last block is called complete.
+- The transfer reads timing flags from a trigger file without its committed checksum.
+- `log` drops notices with equal time, kind and code, and omits `--from-event` and `--duration`. An alarm's end can be filed under the next run.
+- Before the first run, `ctl stop`, `pause` and `resync` name no run, so a delayed one can affect run 1.
+- A restarted readout lists a corrupt fragment as `lost`.
+- A `pending-loss-*` file names no ledger, so after a restored backup it may mark a block of another run.
+- `audit DIR` passes over retired runs without a warning, and `replay` does not check the dependencies again after a worker's restart.
+
+### Could stop or slow the cluster
+- A checkpoint has 16 bytes for each gap in the decided events, and etcd refuses 10 MiB. Runs reached 60,000 of the 655,000 gaps that this takes.
+- Seen once, at a load average of 250: after a failover with 8 million undecided events, 145,000 remained after 100 s. Five repetitions drained in 30 s.
+- Seen: with the library's file system hung on the active manager's host, `start` gets no answer, and no alarm rises.
+- Seen: a manager at a tenth of its speed with 400 filters fails over 9 times in 24 s.
+- Seen: after a readout's overloaded link recovers, a large farm stays far below its rate for 2 to 8 s. Congestion also raises `tcp_fallback`, and its dead time is `unknown`.
+- Seen: disks that hang on all storage nodes cost 0.6 s of dead time, because a stall is found after 3 s.
+- Seen: after SIGKILL to the launcher, the watchdog ended the nodes before the stop was archived, so the audit failed.
+- Seen: once a retired storage machine is switched off, each reader with `--config` waits 6 to 10 s for it.
+- Seen: `summary` takes 8 kB and 4 ms for each luminosity block, so without `--run` a year of runs needs about 8 GB.
+- After all storage nodes restart in a 10-hour run, queries, pruning and trigger copies wait over 30 s for its index. `runs` at a destination decodes each run's whole ledger.
+- Each ledger file with a raw batch adds a span to the header of every later ledger file, until the run is retired.
+- One hang of a destination prolongs every later verification's validity, and the takeover of a lock.
+- A standby that cannot reach etcd raises no alarm. One that has not reloaded after a node was added can never take over.
+- A restart of a storage node waits for a retirement, and so fails after 3 minutes. Its check passes with new credentials on disk, with which the node is then refused.
+- An event file with a damaged length of terabytes is scanned in steps of 4 KiB, which stops publication.
+- A damaged `disks` value in one etcd member keeps a stopped member from rejoining.
+
+### Guards and commands
+- Seen: a greeting without the secret raises a critical `node_refused` that names a healthy node.
+- Seen: every local user can read the event files and the ledger, which have mode 0644.
+- Seen: `talvik check DATA/api_token` prints the token in its parse error, and `check` accepts a token of two lines, which then fails.
+- Seen: `record_transfer` commits blocks that the run does not have. `--timeout -1s` is accepted.
+- Seen: `sudo talvik up` leaves files that the service's user cannot use.
+- Seen: the advice of `data_loss` lacks the required `--run`. After `--allow-lost-events`, no option exports a run's surviving events.
+- Seen: an installation lacks the `examples/` that its manual links to.
+- A menu of 1 MiB that repeats `0-65535` in a stream's `sources` would take minutes of an API thread.
+
 ## Never tested
 
 - Real systemd units, five etcd members under faults, etcd's real quota of 8 GiB, and an upgrade of several hosts during faults.
 - Monotonic clocks that drift or are suspended; power cuts on XFS and Btrfs.
 - Events near 1 GB; fragments that arrive seconds after a power loss; trigger types with a busy level.
-- Full or hung destinations; the C++ reader used directly.
+- The C++ reader used directly; `roots://`; an XRootD server that loses power.
+- Narrow hardware counters, a drifting hardware clock, cgroup limits, an overloaded etcd, and a backup that is restored across `upgrade finalize`.
 
 ## Failing seeds
 

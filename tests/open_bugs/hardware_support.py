@@ -20,16 +20,6 @@ def read_log_rows(detector, kind, run_number=1):
                 if row["kind"] == kind and row["run"] == str(run_number)]
 
 
-def wrap_trigger_plugin(cluster, detector, **variables):
-    """Returns the settings that select wrapped_trigger.cpp, which reads `variables`."""
-    library_path = cluster.directory / "libwrapped_trigger.so"
-    run_command("c++", "-std=c++20", "-shared", "-fPIC", "-I", REPOSITORY / "include", "-o",
-                library_path, Path(__file__).with_name("wrapped_trigger.cpp"), "-ldl")
-    for name, value in {"directory": detector.build_directory, **variables}.items():
-        cluster.environment[f"DETECTOR_{name.upper()}"] = str(value)
-    return {"trigger.plugin": library_path}
-
-
 def wrap_plugins(cluster, detector, **variables):
     """Returns the settings that select wrapped_plugins.cpp, which reads `variables`."""
     library_path = cluster.directory / "libwrapped.so"
