@@ -260,16 +260,17 @@ struct OptionalMemberNames {
   int load_conditions, reinitialize_after_fork, end_block, end_run, submit_events, register_memory;
 };
 
-// A name is ambiguous in this class if `Selection` has it, whatever its access and type. So a member
-// that cannot be called is a compiler error, and is not left out of the table.
+// A name is ambiguous in this class if `Selection` has it, whatever its access and type. So a
+// member that cannot be called is a compiler error, and is not left out of the table.
 template <class Selection>
 struct MemberProbe : Selection, OptionalMemberNames {};
 
-#define TALVIK_DETECT_MEMBER(trait, name)                                                   \
-  template <class Selection, class = void>                                                  \
-  inline constexpr bool trait = true;                                                       \
-  template <class Selection>                                                                \
-  inline constexpr bool trait<Selection, std::void_t<decltype(&MemberProbe<Selection>::name)>> = false
+#define TALVIK_DETECT_MEMBER(trait, name)                                                        \
+  template <class Selection, class = void>                                                       \
+  inline constexpr bool trait = true;                                                            \
+  template <class Selection>                                                                     \
+  inline constexpr bool trait<Selection, std::void_t<decltype(&MemberProbe<Selection>::name)>> = \
+      false
 
 TALVIK_DETECT_MEMBER(kLoadsConditions, load_conditions);
 TALVIK_DETECT_MEMBER(kIsForkSafe, reinitialize_after_fork);
