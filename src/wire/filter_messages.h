@@ -93,6 +93,13 @@ struct ReportEnd {
   TALVIK_FIELDS(manager_time)
 };
 
+/// The verdict of an event that is kept.
+struct KeptVerdict {
+  uint16_t index = 0;    ///< In the block.
+  PathList fired_paths;  ///< Before prescales. Empty if it is unselected, or the selection failed.
+  TALVIK_FIELDS(index, fired_paths)
+};
+
 /// Manager to filter.
 struct Assignment {
   static constexpr MessageType kType = MessageType::kAssignment;
@@ -113,9 +120,13 @@ struct Assignment {
   std::vector<TriggerType> trigger_types;  ///< By event. Empty if all are 0.
   Duration run_time{};                     ///< `send_time` on the run clock.
   bool is_pooled = false;                  ///< The events may use every slot of the filter's pool.
+  /// Of earlier attempts, by ascending index. They replace the paths that fire in this one.
+  std::vector<KeptVerdict> kept_verdicts;
+  /// The lower events precede a resync, so the counter of a front end may have been wrong.
+  EventNumber resync_event = 0;
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
                 trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy,
-                luminosity_block, trigger_types, run_time, is_pooled)
+                luminosity_block, trigger_types, run_time, is_pooled, kept_verdicts, resync_event)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -238,12 +249,11 @@ struct AttemptProgress {
   EventRange events;
   std::optional<BuildTimes> build;  ///< Set in the attempt's first report.
   std::vector<RejectedEvent> rejected;
-  std::vector<uint32_t> storing_indices;       ///< An OutcomeReport will cover these events.
+  std::vector<KeptVerdict> storing;            ///< An OutcomeReport will cover these events.
   std::vector<ReportedConditions> conditions;  ///< Of `rejected`, distinct.
   std::vector<LateVerdict> late_verdicts;      ///< Of some of `rejected`.
   std::vector<SlotOwner> owners;  ///< Of each of `rejected`. Empty unless the attempt is pooled.
-  TALVIK_FIELDS(attempt, events, build, rejected, storing_indices, conditions, late_verdicts,
-                owners)
+  TALVIK_FIELDS(attempt, events, build, rejected, storing, conditions, late_verdicts, owners)
 };
 
 /// Filter to manager: the progress of the attempts that share the first five fields.

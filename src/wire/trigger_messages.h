@@ -138,10 +138,13 @@ struct TriggerStatus {
   /// TriggerControl with this `unmask_id` lists.
   uint64_t unmask_id = 0;
   EventNumber unmask_event = 0;
+  /// After `resync_count` resyncs, the only source's counter is off by one in unrecorded events.
+  bool has_counter_mismatch = false;
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, start_delay, busy_cause,
                 finished, seen_state, luminosity_block_count, progress, silent_sources, counters,
                 claim, lost_records, unreadable_records, resync_count, final_count, free_disk_bytes,
-                disk_error, device_error, reading_error, credit, unmask_id, unmask_event)
+                disk_error, device_error, reading_error, credit, unmask_id, unmask_event,
+                has_counter_mismatch)
 };
 
 }  // namespace talvik

@@ -414,6 +414,7 @@ void EventChecker::observe_record_damage(const std::string& path) {
 // fragment, and no other readout can receive the trigger again; or if a later event was decided by
 // then, and no readout still knows the trigger.
 void EventChecker::check_assignment(const Assignment& assignment) {
+  kept_verdicts_.check_assignment(assignment);
   const RunHistory& run = runs_.at(assignment.run);
   for (uint32_t index = 0; index < assignment.events.count; ++index) {
     const EventNumber event = assignment.events.first + index;
@@ -525,6 +526,7 @@ void EventChecker::check_record(const LedgerRecord& record) {
                  [this](const SourceChange& change) { change_source(change); },
                  [this](const TriggerReservation& reservation) { add_reservation(reservation); },
                  [this](const Resync& resync) {
+                   runs_.back().is_resync_requested = !resync.counter_origin;
                    if (!resync.counter_origin) return;
                    runs_.back().unreset_sources |= get_desynchronized_sources();
                    ++runs_.back().resync_count;
@@ -587,6 +589,22 @@ void EventChecker::check_outcome(const BlockOutcome& outcome) {
   while (is_decided(get_run(), run.decided_below)) ++run.decided_below;
 }
 
+// Without the trigger's record, nothing verifies the only stamp of an event before a resync.
+bool EventChecker::has_unverified_stamp(const BlockOutcome& outcome, uint32_t index) {
+  const EventNumber event = outcome.first_event + index;
+  const RunHistory& run = runs_.back();
+  size_t missing_count = 0;
+  size_t stamp_count = 0;
+  for (const MissingRange& range : outcome.missing) {
+    if (index - range.first_index >= range.count) continue;
+    ++missing_count;
+    stamp_count += range.reason == MissingReason::kDesynchronized ? 1 : 0;
+  }
+  return get_event(outcome.run, event).lacks_stamp && stamp_count == 1 &&
+         missing_count == config_.cluster.readouts &&
+         (run.is_resync_requested || event < run.counter_origin);
+}
+
 // Without the trigger's record, one misnumbered fragment leaves the right stamp unknown.
 bool EventChecker::has_conflicting_stamps(const BlockOutcome& outcome, uint32_t index) {
   const EventNumber event = outcome.first_event + index;
@@ -602,7 +620,8 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   const EventNumber event = outcome.first_event + index;
   SourceSet missing_sources = 0;
   SourceSet masked_sources = 0;
-  const bool has_conflict = has_conflicting_stamps(outcome, index);
+  const bool has_conflict =
+      has_conflicting_stamps(outcome, index) || has_unverified_stamp(outcome, index);
   for (const MissingRange& range : outcome.missing) {
     if (index < range.first_index || index >= range.first_index + range.count) continue;
     (range.reason == MissingReason::kMasked ? masked_sources : missing_sources) |=
@@ -627,8 +646,12 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
                        "wrong mask: run={} event={} source={}", outcome.run, event, source);
   }
 
-  const Verdict verdict =
+  Verdict verdict =
       missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event, outcome.filter);
+  if (missing_sources == 0 && !verdict.error) {
+    verdict.fired_paths =
+        kept_verdicts_.find_assigned_paths(outcome, event).value_or(verdict.fired_paths);
+  }
   std::erase_if(get_event(outcome.run, event).selections, [&](const auto& selection) {
     return missing_sources != 0 || selection.first != outcome.filter;
   });

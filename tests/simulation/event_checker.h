@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "ledger/ledger_file.h"
+#include "simulation/kept_verdict_checker.h"
 #include "simulation/menu_checker.h"
 #include "simulation/network.h"
 #include "simulation/trigger_hardware.h"
@@ -86,6 +87,7 @@ struct RunHistory {
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.
   std::set<uint32_t> damaged_blocks;
   EventNumber counter_origin = 0;  ///< Of the latest resync.
+  bool is_resync_requested = false;
   /// They were desynchronized before it, and their readouts have sent no credit that follows it.
   SourceSet unreset_sources = 0;
   EventNumber reserved_end = 0;
@@ -159,6 +161,7 @@ class EventChecker final : public WorkloadObserver {
   /// The same, for a corrupt byte.
   void observe_record_damage(const std::string& path);
 
+  KeptVerdictChecker& get_kept_verdicts() { return kept_verdicts_; }
   void check_assignment(const Assignment& assignment);
   void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
   void check_release(RunNumber run, const ReleaseState& released);
@@ -192,6 +195,7 @@ class EventChecker final : public WorkloadObserver {
   void add_reservation(const TriggerReservation& reservation);
   void check_restart(const TriggerRestart& restart);
   void check_outcome(const BlockOutcome& outcome);
+  bool has_unverified_stamp(const BlockOutcome& outcome, uint32_t index);
   bool has_conflicting_stamps(const BlockOutcome& outcome, uint32_t index);
   void check_verdict(const BlockOutcome& outcome, uint32_t index);
   bool is_type_correct(const EventHistory& event, TriggerType type, bool may_be_unknown) const;
@@ -218,6 +222,7 @@ class EventChecker final : public WorkloadObserver {
   const Workload& workload_;
   TriggerHardware* hardware_ = nullptr;
   MenuChecker menus_{simulator_};
+  KeptVerdictChecker kept_verdicts_{simulator_};
   std::vector<RunHistory> runs_;
   std::vector<TriggerCredit> credits_;
   SourceSet down_sources_ = 0;

@@ -28,6 +28,10 @@ void LedgerChecker::check_message(const Message& message) {
     check_status(sender, *status);
   } else if (const auto assignment = message.decode_as<Assignment>()) {
     events_.check_assignment(*assignment);
+  } else if (const auto progress = message.decode_as<ProgressReport>()) {
+    events_.get_kept_verdicts().observe_progress(*progress);
+  } else if (const auto report = message.decode_as<OutcomeReport>()) {
+    events_.get_kept_verdicts().observe_batch(*report);
   } else if (const auto write = message.decode_as<RawWrite>()) {
     events_.observe_raw_write(*write, message.payload);
   } else if (const auto credit = message.decode_as<TriggerCredit>()) {

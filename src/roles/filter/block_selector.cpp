@@ -107,6 +107,14 @@ bool is_late(const Attempt& attempt, uint32_t index, Duration latency_limit, Tim
   return run_time - latency_limit > trigger_times[index];
 }
 
+// An event is selected again only for its products and fills, if an earlier attempt has kept it.
+const PathList& get_fired_paths(const Assignment& assignment, const EventResult& result) {
+  const std::vector<KeptVerdict>& verdicts = assignment.kept_verdicts;
+  const auto kept = std::ranges::lower_bound(verdicts, result.event_index, {}, &KeptVerdict::index);
+  const bool is_kept = kept != verdicts.end() && kept->index == result.event_index;
+  return is_kept && !result.verdict.error ? kept->fired_paths : result.verdict.fired_paths;
+}
+
 }  // namespace
 
 BlockSelector::BlockSelector(const FilterSettings& settings, SlotBorrower& pool,
@@ -253,18 +261,19 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       histograms_.add_event(assignment.attempt, index, &verdict);
     const SlotTimes times{to_microseconds(now - block.build_end_time - result.selection_time),
                           to_microseconds(result.selection_time)};
-    const PathList paths = apply_prescales(verdict.fired_paths, block.attempt->menu->prescales,
+    const PathList& fired_paths = get_fired_paths(assignment, result);
+    const PathList paths = apply_prescales(fired_paths, block.attempt->menu->prescales,
                                            assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
       (resume_product_bytes_ ? block.unsubmitted.event_indices : block.abandoned_indices)
           .push_back(index);
     } else if (paths.empty() && !verdict.error) {
       sample_event(block, index, 0, paths, now);
-      AttemptProgress& progress = sender_.add_rejected(
-          assignment,
-          {static_cast<uint16_t>(index), block.payload_sizes[index], verdict.fired_paths,
-           CompactDuration::from_microseconds(times.selection)},
-          block.get_exempt_sources(index));
+      AttemptProgress& progress =
+          sender_.add_rejected(assignment,
+                               {static_cast<uint16_t>(index), block.payload_sizes[index],
+                                fired_paths, CompactDuration::from_microseconds(times.selection)},
+                               block.get_exempt_sources(index));
       if (assignment.is_pooled) progress.owners.push_back(owner);
       if (is_late(*block.attempt, index, latency_limit_, now))
         sender_.add_late_verdict(progress, {static_cast<uint16_t>(index), block.times, times});
@@ -281,7 +290,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
                    static_cast<uint16_t>(flags),
                    get_path_mask(paths),
                    {high_paths.begin(), high_paths.end()}},
-                  verdict,
+                  {fired_paths, verdict.products, verdict.error, verdict.conditions_version},
                   times,
                   owner},
                  now);
@@ -318,7 +327,9 @@ void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
 
 void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   block.stages[event.index] = EventStage::kStoring;
-  sender_.add_storing(block.attempt->assignment, event.index);
+  sender_.add_storing(block.attempt->assignment,
+                      {static_cast<uint16_t>(event.index),
+                       event.verdict.error ? PathList() : event.verdict.fired_paths});
   Bytes& products = event.verdict.products;
   if (event.is_reduced()) {
     products =

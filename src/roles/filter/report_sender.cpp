@@ -71,8 +71,10 @@ void ReportSender::add_late_verdict(AttemptProgress& progress, const LateVerdict
   progress.late_verdicts.push_back(verdict);
 }
 
-void ReportSender::add_storing(const Assignment& assignment, uint32_t index) {
-  get_progress(get_report(assignment), assignment).storing_indices.push_back(index);
+void ReportSender::add_storing(const Assignment& assignment, KeptVerdict verdict) {
+  UnsentProgress& report = get_report(assignment);
+  report.byte_count += PathView(verdict.fired_paths).size_bytes();
+  get_progress(report, assignment).storing.push_back(std::move(verdict));
   has_verdicts_ = true;
 }
 
@@ -114,7 +116,9 @@ void ReportSender::send_reports(Time now) {
 
 void ReportSender::send_progress(ProgressReport report) {
   manager_.send(report);
-  std::erase_if(report.attempts, [](const auto& progress) { return progress.rejected.empty(); });
+  std::erase_if(report.attempts, [](const auto& progress) {
+    return progress.rejected.empty() && progress.storing.empty();
+  });
   if (report.attempts.empty()) return;
   report.times.reset();
   for (AttemptProgress& progress : report.attempts) progress.build.reset();
@@ -141,10 +145,12 @@ bool ReportSender::remove_released_events(Entry& entry, const ReleaseState& rele
     return released.contains(report->outcome.get_events());
   std::vector<AttemptProgress>& attempts = std::get<ProgressReport>(entry).attempts;
   std::erase_if(attempts, [&](const AttemptProgress& progress) {
-    return std::ranges::all_of(progress.rejected, [&](const RejectedEvent& rejected) {
-      const EventNumber event = progress.events.first + rejected.index;
+    const auto is_released = [&](const auto& verdict) {
+      const EventNumber event = progress.events.first + verdict.index;
       return released.contains({event, event + 1});
-    });
+    };
+    return std::ranges::all_of(progress.storing, is_released) &&
+           std::ranges::all_of(progress.rejected, is_released);
   });
   return attempts.empty();
 }

@@ -28,7 +28,7 @@ class ReportSender {
                                 const std::vector<SourceId>& exempt_sources);
   /// Adds `verdict` to `progress`, unless late verdicts have used up their share of the bytes.
   void add_late_verdict(AttemptProgress& progress, const LateVerdict& verdict);
-  void add_storing(const Assignment& assignment, uint32_t index);
+  void add_storing(const Assignment& assignment, KeptVerdict verdict);
   void add_outcome(OutcomeReport report);
   void add_build(const Assignment& assignment, const BuildTimes& times);
   void handle_block_end(const Assignment& assignment);

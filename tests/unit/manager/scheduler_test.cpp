@@ -129,6 +129,22 @@ TEST_F(SchedulerTest, assign_by_build_credits_and_then_by_slots) {
   EXPECT_EQ(assign_below(100).size(), 1);
 }
 
+TEST_F(SchedulerTest, ignore_rejection_of_event_that_another_attempt_has_kept) {
+  connect_filter(0);
+  const Sent first = assign_below(4).at(0);
+  connect_filter(1);
+  scheduler.handle_disconnect(0);
+  const Sent second = assign_below(4).at(0);
+  report_progress(first, {.attempt = first.attempt, .events = first.events, .storing = {{2, {7}}}});
+  reject_events(second, {0, 1, 2, 3});
+  commit_outcomes();
+  EXPECT_EQ(ledger.decided_below, 2);
+  const Sent third = assign_below(4).at(0);
+  EXPECT_EQ(third.events, (EventRange{2, 1}));
+  ASSERT_EQ(third.kept_verdicts.size(), 1);
+  EXPECT_THAT(third.kept_verdicts[0].fired_paths, ElementsAre(7));
+}
+
 TEST_F(SchedulerTest, extend_build_credits_while_blocks_wait_for_a_slow_source) {
   config.block_events = 1;
   connect_filter(0, {.waiting_block_count = 3});

@@ -96,8 +96,8 @@ void AttemptTracker::mark_built(uint16_t filter, Attempt& attempt) {
 void AttemptTracker::advance_events(uint16_t filter, Attempt& attempt,
                                     const AttemptProgress& progress) {
   FilterLoad change;
-  for (const uint32_t index : progress.storing_indices)
-    advance_event(attempt, index, EventStage::kStoring, kMaxBlockEvents, change);
+  for (const KeptVerdict& kept : progress.storing)
+    advance_event(attempt, kept.index, EventStage::kStoring, kMaxBlockEvents, change);
   for (const RejectedEvent& rejected : progress.rejected)
     advance_event(attempt, rejected.index, EventStage::kEnded, kMaxBlockEvents, change);
   if (has_events(change)) filters_.add_load(filter, change);

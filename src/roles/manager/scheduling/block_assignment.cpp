@@ -203,7 +203,8 @@ EventNumber Scheduler::find_boundary(EventNumber event) {
 // Returns the longest block from `first_event` on whose events all need an attempt, under one mask
 // and menu.
 EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
-  max_end = std::min(max_end, find_boundary(first_event));
+  max_end =
+      kept_verdicts_.find_block_end({first_event, std::min(max_end, find_boundary(first_event))});
   EventRange events{first_event, 1};
   while (events.get_end() < max_end && events_.get_event(events.get_end()).needs_attempt()) {
     ++events.count;
@@ -233,7 +234,10 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt atte
       .luminosity_block = menus_.get_luminosity_block(events.first),
       .trigger_types = clock_.get_triggers().get_types(events),
       .run_time = clock_.get_upper_bound(now).value_or(0ns),
-      .is_pooled = filters_.get_pools().is_pooled(filter)};
+      .is_pooled = filters_.get_pools().is_pooled(filter),
+      .kept_verdicts = kept_verdicts_.list_verdicts(events),
+      .resync_event =
+          ledger_.trigger.is_resync_requested ? UINT64_MAX : ledger_.trigger.counter_origin};
   static_cast<HeldBlock&>(attempt) = {
       ledger_.run, assignment.attempt,
       events,      assignment.estimated_bytes,

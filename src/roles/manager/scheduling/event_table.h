@@ -15,6 +15,7 @@ class EventTable {
     uint16_t last_filter = 0;
     uint16_t active_attempt_count = 0;  ///< The attempts that hold it and are not stalled.
     bool has_outcome = false;           ///< Committed, or waiting for its commit.
+    bool has_kept_verdict = false;      ///< Only then may KeptVerdicts have one.
     CompactDuration selection_time;     ///< Of a rejection that waits for its commit.
 
     bool needs_attempt() const { return !has_outcome && active_attempt_count == 0; }

@@ -16,7 +16,9 @@ bool has_valid_version(const ReportedConditions& conditions) {
 bool is_valid_progress(const AttemptProgress& progress) {
   const auto is_in_block = [&](uint32_t index) { return index < progress.events.count; };
   const BuildTimes build = progress.build.value_or(BuildTimes{});
-  return progress.events.is_valid() && std::ranges::all_of(progress.storing_indices, is_in_block) &&
+  return progress.events.is_valid() &&
+         std::ranges::all_of(progress.storing, is_in_block, &KeptVerdict::index) &&
+         std::ranges::all_of(progress.storing, is_path_list, &KeptVerdict::fired_paths) &&
          std::ranges::all_of(progress.rejected, is_in_block, &RejectedEvent::index) &&
          std::ranges::all_of(progress.rejected, is_path_list, &RejectedEvent::fired_paths) &&
          (progress.owners.empty() || progress.owners.size() == progress.rejected.size()) &&

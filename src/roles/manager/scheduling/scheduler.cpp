@@ -99,12 +99,28 @@ void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report,
     const EventNumber number = progress.events.first + rejected.index;
     if (!is_assigned(progress.attempt, number)) continue;
     EventTable::Event& event = events_.get_event(number);
+    if (event.has_kept_verdict && kept_verdicts_.contradicts_paths(number, rejected.fired_paths))
+      continue;
     if (std::exchange(event.has_outcome, true)) continue;
     wins_.add_candidate(filter, progress.attempt, number);
     outcomes_.add_rejected(report, progress, rejected, owner.filter,
                            count_assignments(event.assignment_count, owner), now);
     hedge_budget_.add_outcomes(1, is_hedge);
     conditions_.add_conditions(std::exchange(conditions, {}), owner.filter);
+  }
+}
+
+void Scheduler::add_kept_verdicts(const ProgressReport& report, const AttemptProgress& progress) {
+  for (const KeptVerdict& kept : progress.storing) {
+    const EventNumber number = progress.events.first + kept.index;
+    if (kept.fired_paths.empty() ||
+        !(is_assigned(progress.attempt, number) || is_early(progress.attempt, number + 1))) {
+      continue;
+    }
+    EventTable::Event& event = events_.get_event(number);
+    if (event.has_outcome) continue;
+    event.has_kept_verdict = true;
+    kept_verdicts_.add_verdict(report, number, kept.fired_paths);
   }
 }
 
@@ -148,6 +164,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   for (const AttemptProgress& progress : report.attempts) {
     Attempt* attempt = attempts_.find_attempt(filter, progress.attempt);
     if (attempt != nullptr && attempt->events != progress.events) continue;
+    add_kept_verdicts(report, progress);
     add_outcomes(filter, report, progress, attempt != nullptr && attempt->is_hedge, now);
     if (progress.build) add_build(filter, attempt, *progress.build, progress.events.count, now);
     if (attempt != nullptr) advance_attempt(filter, *attempt, progress, now);
@@ -271,6 +288,7 @@ void Scheduler::handle_disconnect(uint16_t filter) {
 void Scheduler::handle_commit(const LedgerEntry& entry, Time now) {
   menus_.handle_commit();
   timer_.handle_commit(entry, now);
+  kept_verdicts_.handle_commit(entry);
   if (const std::optional<double> seconds = outcomes_.handle_commit(statistics_, now)) {
     filters_.get_model().add_commit_time(*seconds, now);
   }
@@ -293,6 +311,7 @@ void Scheduler::reset_run() {
   attempts_.get_orphans().clear();
   attempts_.get_hedges().clear();
   outcomes_.clear();
+  kept_verdicts_.clear();
   wins_.reset_run();
   events_.erase_below(UINT64_MAX);
   available_times_.clear();

@@ -9,6 +9,7 @@
 #include "roles/manager/scheduling/backlog_policy.h"
 #include "roles/manager/scheduling/filter_status_sender.h"
 #include "roles/manager/scheduling/hedge_budget.h"
+#include "roles/manager/scheduling/kept_verdicts.h"
 #include "roles/manager/scheduling/outcome_queue.h"
 
 namespace talvik {
@@ -51,7 +52,7 @@ class Scheduler {
   /// time is neither a filter's cost nor a reason for a hedge.
   void handle_source_outage(Time now) { source_outage_time_ = now; }
   /// Call periodically. While storage is absent, the kept events wait in the readouts and not in
-  /// the filters. They are then selected again, as a backlog.
+  /// the filters. They are then built again as a backlog, and keep their verdicts.
   void set_storage_absent(bool is_absent);
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end, Time now);
@@ -87,6 +88,7 @@ class Scheduler {
   void add_outcomes(uint16_t filter, const ProgressReport& report, const AttemptProgress& progress,
                     bool is_hedge, Time now);
   void add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedge, Time now);
+  void add_kept_verdicts(const ProgressReport& report, const AttemptProgress& progress);
   void add_early_outcomes(Time now);
   void add_build(uint16_t filter, const Attempt* attempt, const BuildTimes& times,
                  uint32_t event_count, Time now);
@@ -134,6 +136,7 @@ class Scheduler {
   WinNotifier wins_{ledger_, transport_};
   FilterStatusSender status_sender_{transport_, wins_};
   MenuSchedule menus_;
+  KeptVerdicts kept_verdicts_{ledger_, clock_, menus_};
   ConditionsRecorder conditions_;
   EventTimer timer_{ledger_, clock_, config_.latency_limit};
   OutcomeQueue outcomes_;

@@ -1,0 +1,69 @@
+// An event that a filter has kept is built again, and the selection then gives another verdict.
+#include "simulation/race_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+class KeptVerdictRace : public Race {
+ protected:
+  /// Stops all storage nodes for 3 s, and calls `inject_fault` in the middle.
+  void run_outage(const std::function<void()>& inject_fault) {
+    start_cluster({"cluster.managers=3", "cluster.filters=3", "trigger.rate=200Hz",
+                   "readout.buffer_size=200kB"},
+                  {.accept_fraction = 0.2, .has_filter_verdicts = true}, HardwareSettings{});
+    cluster->on_send = [this](const Message& message) {
+      const ProgressReport report = message.decode_as<ProgressReport>().value_or(ProgressReport{});
+      for (const AttemptProgress& progress : report.attempts) {
+        for (const KeptVerdict& kept : progress.storing)
+          first_paths.emplace(progress.events.first + kept.index, kept.fired_paths);
+      }
+    };
+    std::vector<NodeId> nodes = cluster->get_nodes();
+    std::erase_if(nodes, [](NodeId node) { return node.role != Role::kStorage; });
+    for (const NodeId node : nodes) cluster->stop_node(node, StopMode::kKill);
+    simulator.run_for(1500ms);
+    inject_fault();
+    simulator.run_for(1500ms);
+    for (const NodeId node : nodes) cluster->start_node(node);
+    finish_test();
+  }
+
+  void expect_first_verdicts() {
+    EXPECT_GT(first_paths.size(), 60);
+    for (const BlockOutcome& outcome : get_outcomes()) {
+      for (const KeptEvent& kept : outcome.kept) {
+        const auto first = first_paths.find(outcome.first_event + kept.index);
+        if (first != first_paths.end() && first->second == kept.get_paths())
+          first_paths.erase(first);
+      }
+    }
+    EXPECT_EQ(first_paths.size(), 0) << "kept events were committed with another verdict";
+  }
+
+  std::map<EventNumber, PathList> first_paths;
+};
+
+TEST_P(KeptVerdictRace, CommitFirstVerdictAfterStorageOutage) {
+  run_outage([] {});
+  expect_first_verdicts();
+}
+
+TEST_P(KeptVerdictRace, CommitFirstVerdictAfterFailover) {
+  run_outage([this] { restart_node(cluster->get_leader(), StopMode::kKill); });
+  expect_first_verdicts();
+}
+
+TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfTrigger) {
+  run_outage([this] { restart_node(kTriggerId, StopMode::kKill); });
+  expect_first_verdicts();
+}
+
+TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfFilter) {
+  run_outage([this] { restart_node(kFilter0, StopMode::kKill); });
+  expect_first_verdicts();
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, KeptVerdictRace, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace talvik::simulation
