@@ -4,9 +4,9 @@ namespace talvik {
 namespace {
 
 int64_t find_stamp_ns(const FragmentBuffer& buffer, EventNumber event) {
-  const auto [state, bytes] = buffer.find_fragment(event);
-  if (state != FragmentLookup::kHeld) return kNoStamp;
-  return reinterpret_cast<const FragmentHeader*>(bytes.data())->trigger_time_ns;
+  const FragmentLookup lookup = buffer.find_fragment(event);
+  if (lookup.state != FragmentLookup::kHeld) return kNoStamp;
+  return reinterpret_cast<const FragmentHeader*>(lookup.bytes.data())->trigger_time_ns;
 }
 
 // Returns no stamp unless `buffer` holds one of the kMaxBlockEvents events from `first_event` on.

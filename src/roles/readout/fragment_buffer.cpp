@@ -138,6 +138,7 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
     const ByteView other = conflicts_.find_fragment(event, *stamp);
     if (!other.empty()) return {FragmentLookup::kHeld, other};
     if (!has_stamp_expired(event)) return {FragmentLookup::kPending};
+    return {FragmentLookup::kHeld, fragment, event < gaps_.get_expected_end()};
   }
   return {FragmentLookup::kHeld, fragment};
 }

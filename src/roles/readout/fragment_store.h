@@ -14,6 +14,8 @@ struct FragmentLookup {
   };
   State state = kPending;
   ByteView bytes;  ///< With kHeld: the header and the padded payload.
+  /// It has another stamp than the requested one, whose fragment was lost in an expected gap.
+  bool is_in_gap = false;
 };
 
 /// The part of a readout from which a RequestServer answers.

@@ -227,8 +227,9 @@ std::optional<EventNumber> RequestServer::collect_fragments(const Request& reque
   if (is_awaited(find_fragment(message, message.events.count - 1).state))
     return message.events.get_end() - 1;
   for (uint32_t index = 0; index < message.events.count; ++index) {
-    auto [state, fragment] = find_fragment(message, index);
+    auto [state, fragment, is_in_gap] = find_fragment(message, index);
     if (is_awaited(state)) return message.events.first + index;
+    if (is_in_gap) response.gap_end = std::max(response.gap_end, message.events.first + index + 1);
     if (state != FragmentLookup::kHeld) {
       fragment = add_placeholder(
           message, index, state == FragmentLookup::kReleased ? kFragmentReleased : kFragmentLost);
