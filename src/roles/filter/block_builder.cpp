@@ -30,6 +30,7 @@ bool is_resolved(FragmentLocation location) {
 BlockBuilder::BlockBuilder(const Assignment& assignment, uint16_t source_count, EventMemory& memory)
     : run_(assignment.run),
       events_(assignment.events),
+      resync_event_(assignment.resync_event),
       memory_(memory),
       slab_size_(
           std::clamp(assignment.estimated_bytes / kSlabsPerBlock, kMinSlabSize, kMaxSlabSize)),
@@ -182,6 +183,7 @@ void BlockBuilder::abandon_source(SourceId source, MissingReason reason) {
 }
 
 BlockOutcome BlockBuilder::finish(SelectionJob& job) {
+  find_unverified_events();
   drop_conflicting_events();
   if (has_released_events()) drop_released_events();
   BlockOutcome outcome{.run = run_,
@@ -253,6 +255,18 @@ void BlockBuilder::skip_resolved_events(SourceId source) {
   if (index < events_.count) return;
   --unresolved_source_count_;
   last_source_ = source;
+}
+
+// A single stamp has nothing to be compared with, and the resync says that it may be wrong.
+void BlockBuilder::find_unverified_events() {
+  for (uint32_t index = 0; index < events_.count && events_.first + index < resync_event_;
+       ++index) {
+    if (trigger_times_[index] >= 0ns) continue;
+    size_t fragment_count = 0;
+    for (SourceId source = 0; source < get_source_count() && fragment_count < 2; ++source)
+      fragment_count += is_present(get_row(source)[index]) ? 1 : 0;
+    if (fragment_count == 1) conflicting_indices_.push_back(index);
+  }
 }
 
 // Without the trigger's record nothing shows which stamp is right: most front ends may have missed

@@ -58,7 +58,7 @@ class BlockBuilder {
 
   /// Once complete: returns the outcome with its missing ranges and incomplete events, and fills
   /// `job` with the events that the selection decides. An event without a trigger record keeps no
-  /// fragment if their stamps differ.
+  /// fragment if their stamps differ, or if it has only one and precedes a resync.
   BlockOutcome finish(SelectionJob& job);
   /// After `finish`: returns the fragment with its padding, or an empty view if it is missing.
   ByteView get_fragment(SourceId source, uint32_t index);
@@ -70,12 +70,14 @@ class BlockBuilder {
   void mark_missing(SourceId source, FragmentLocation& location, MissingReason reason);
   void drop_released_events();
   void skip_resolved_events(SourceId source);
+  void find_unverified_events();
   void drop_conflicting_events();
   void collect_missing_ranges(SourceId source, BlockOutcome& outcome,
                               std::vector<bool>& incomplete);
 
   RunNumber run_;
   EventRange events_;
+  EventNumber resync_event_;
   EventMemory& memory_;
   size_t slab_size_;
   SourceId last_source_ = 0;

@@ -147,6 +147,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (result == ManagerFollower::kNewManager) run_.delivered_end = 0;
   broadcaster_.exclude_sources(status);
   evidence_.exclude_sources(status);
+  evidence_.update_resync(get_control().state);
   triggers_.release_below(status.decided_below);
   triggers_.release_overtaking_events(status.released);
   send_status(now);
@@ -562,6 +563,7 @@ void Trigger::send_status(Time now) {
     status.finished |= run_.has_record_ended && driver->is_finished();
     if (const std::optional<uint32_t> resync_count = driver->get_resync_count()) {
       status.resync_count = *resync_count;
+      status.has_counter_mismatch = evidence_.needs_resync();
       if (get_control().state.is_resync_requested) status.final_count = driver->get_final_count();
     }
     driver->fill_status(status, now);

@@ -93,7 +93,8 @@ void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
     auto& [source, suspect] = *element;
     const bool is_valid =
         source == kUnknownSource
-            ? tail_indices.empty() || outcome.first_event >= ledger_.trigger.lost_record_end
+            ? !has_counter_mismatch_ &&
+                  (tail_indices.empty() || outcome.first_event >= ledger_.trigger.lost_record_end)
             : !tail_indices.contains(source) && is_verified_(source);
     const bool is_cleared = end_event > suspect.first_event && is_valid;
     if (is_cleared) suspect.desynchronized_count = 0;
@@ -144,8 +145,11 @@ bool ResyncMonitor::admit_resync(const IndexList& sources, Time now) {
   return true;
 }
 
-// Such events need no selection, so they commit before the complete ones between them.
-bool ResyncMonitor::admit_unattributed_resync(Time now) {
+bool ResyncMonitor::admit_unattributed_resync(Time now, bool has_counter_mismatch) {
+  has_counter_mismatch_ = has_counter_mismatch;
+  if (has_counter_mismatch) return admit_resync({kUnknownSource}, now);
+  // Events whose stamps differ need no selection, so they commit before the complete ones between
+  // them.
   const auto suspect = suspects_.find(kUnknownSource);
   return suspect != suspects_.end() &&
          suspect->second.desynchronized_count >= kMinDesynchronizedCount &&

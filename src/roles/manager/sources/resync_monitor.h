@@ -26,8 +26,9 @@ class ResyncMonitor {
   IndexList find_desynchronized_sources(EventNumber next_trigger) const;
   /// Returns true if any of `sources` is due for a resync, which then counts for all of them.
   bool admit_resync(const IndexList& sources, Time now);
-  /// Likewise for stamps that differ in events without a trigger record, which blame no source.
-  bool admit_unattributed_resync(Time now);
+  /// Likewise for events without a trigger record, which blame no source: their stamps differ from
+  /// each other, or from the hardware's count if `has_counter_mismatch`.
+  bool admit_unattributed_resync(Time now, bool has_counter_mismatch = false);
 
  private:
   struct Suspect {
@@ -47,7 +48,8 @@ class ResyncMonitor {
   std::function<bool(SourceId)> is_verified_;
   std::map<SourceId, Suspect> suspects_;
   Time reset_time_;
-  EventNumber unknown_type_end_ = 0;  // Follows the last trigger with a stamp and without a type.
+  bool has_counter_mismatch_ = false;  // Complete events then show no recovery.
+  EventNumber unknown_type_end_ = 0;   // Follows the last trigger with a stamp and without a type.
 };
 
 }  // namespace talvik

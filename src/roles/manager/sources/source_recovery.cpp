@@ -229,11 +229,15 @@ bool SourceRecovery::collect_resync_request(const Failures& failures, const Step
 }
 
 bool SourceRecovery::collect_unattributed_resync(const Step& step) {
-  if (!resyncs_.admit_unattributed_resync(step.now)) return false;
+  const TriggerStatus& trigger = step.trigger;
+  const bool has_counter_mismatch = trigger.has_counter_mismatch && trigger.run == ledger_.run &&
+                                    trigger.resync_count == ledger_.trigger.resync_count;
+  if (!resyncs_.admit_unattributed_resync(step.now, has_counter_mismatch)) return false;
   Notice notice = create_recovery_notice(
       ledger_, step.run_time, "resync_requested",
-      "the sources' stamps differ in events without a trigger record; holding the triggers for an "
-      "automatic resync");
+      fmt::format("the sources' stamps {} in events without a trigger record; holding the triggers "
+                  "for an automatic resync",
+                  has_counter_mismatch ? "contradict the trigger counter" : "differ"));
   notice.severity = Severity::kWarning;
   step.records.emplace_back(Resync{ledger_.run});
   step.records.emplace_back(std::move(notice));

@@ -1,7 +1,5 @@
 #include "roles/trigger/device/evidence_collector.h"
 
-#include "roles/trigger/device/counter_rules.h"
-
 namespace talvik {
 namespace {
 
@@ -18,6 +16,7 @@ EvidenceCollector::EvidenceCollector(uint16_t source_count, Transport& transport
 
 void EvidenceCollector::open_run(RunNumber run) {
   run_ = run;
+  trigger_state_ = {};
   request_time_.reset();
   has_contradiction_ = false;
   for (Link& link : links_) link = {.is_connected = link.is_connected};
@@ -29,6 +28,11 @@ void EvidenceCollector::exclude_sources(const ManagerStatus& status) {
                                  !std::ranges::binary_search(status.down_sources, source) &&
                                  !std::ranges::binary_search(status.masked_sources, source);
   }
+}
+
+void EvidenceCollector::update_resync(const TriggerState& state) {
+  if (std::exchange(trigger_state_, state).resync_count == state.resync_count) return;
+  for (Link& link : links_) link.comparison = {};
 }
 
 void EvidenceCollector::handle_connect(SourceId source) {
@@ -44,20 +48,61 @@ void EvidenceCollector::handle_evidence(SourceId source, FragmentEvidence eviden
   link.answered_request = std::exchange(link.pending_request, std::nullopt);
   link.wait_start_time.reset();
   link.evidence = std::move(evidence);
-  const std::optional<int64_t> time_ns = link.answered_request->count_time_ns;
-  if (!time_ns || !link.is_required) return;
-  const size_t next_index = link.answered_request->events.count - 1;
-  const int64_t next_stamp_ns = link.evidence.get_stamp_ns(next_index);
-  has_contradiction_ |=
-      (next_index > 0 && link.evidence.get_stamp_ns(0) > *time_ns + kMaxCounterSkew.count()) ||
-      (next_stamp_ns != kNoStamp && next_stamp_ns < *time_ns - kMaxCounterSkew.count());
+  link.is_witness |= link.evidence.receives_every_trigger;
+  if (const std::optional<UnrecordedCount>& count = link.answered_request->count;
+      count && link.is_required && count->end_event >= trigger_state_.counter_origin) {
+    compare_counters(link, *count);
+  }
+}
+
+void EvidenceCollector::compare_counters(Link& link, const UnrecordedCount& count) {
+  const auto get_stamp_ns = [&](EventNumber event) {
+    return link.evidence.get_stamp_ns(event - link.answered_request->events.first);
+  };
+  const EventNumber end = count.end_event;
+  const uint64_t count_since_reset = end - trigger_state_.counter_origin;
+  CounterComparison::Stamps stamps_ns{count_since_reset > 1 ? get_stamp_ns(end - 2) : kNoStamp,
+                                      count_since_reset > 0 ? get_stamp_ns(end - 1) : kNoStamp,
+                                      get_stamp_ns(end), get_stamp_ns(end + 1)};
+  // At a low rate, that event is released before the next one fires.
+  for (const FragmentStamp& fragment : link.evidence.latest_fragments) {
+    if (count_since_reset > 1 && stamps_ns[0] == kNoStamp && fragment.event == end - 2)
+      stamps_ns[0] = fragment.stamp_ns;
+  }
+  using enum CounterComparison::Result;
+  const auto result = link.comparison.add_reading(end, count.time_ns, stamps_ns);
+  has_contradiction_ |= result == kMismatch || (result == kWithinSkew && !has_second_witness());
+}
+
+// The filters then compare the stamps of each event, which shows an offset of one trigger.
+bool EvidenceCollector::has_second_witness() const {
+  int witness_count = 0;
+  return std::ranges::any_of(links_, [&](const Link& link) {
+    return link.is_required && link.is_witness && ++witness_count == 2;
+  });
+}
+
+bool EvidenceCollector::has_counter_mismatch() const {
+  return !has_second_witness() && std::ranges::any_of(links_, [](const Link& link) {
+    return link.is_required && link.comparison.has_lasting_mismatch();
+  });
+}
+
+bool EvidenceCollector::needs_resync() const {
+  return !has_second_witness() && std::ranges::any_of(links_, [](const Link& link) {
+    return link.is_required && link.comparison.is_off_by_one();
+  });
 }
 
 CountEvidence EvidenceCollector::check_count(const UnrecordedCount& count, Time now) {
   // The reading is unchecked.
-  const EventNumber end_event = std::min(count.end_event, UINT64_MAX - 1);
+  const EventNumber end_event = std::min(count.end_event, UINT64_MAX - 2);
   const int64_t time_ns = std::clamp<int64_t>(count.time_ns, 0, kMaxEncodedDuration.count());
-  send_requests({end_event == 0 ? EventRange{0, 1} : EventRange{end_event - 1, 2}, now, time_ns});
+  const EventNumber margin = has_counter_mismatch() ? 2 : 1;
+  const EventNumber first_event = std::max(end_event, margin) - margin;
+  send_requests({{first_event, static_cast<uint32_t>(end_event + margin - first_event)},
+                 now,
+                 UnrecordedCount{end_event, time_ns}});
   return combine_answers(count.min_stamp_ns, now);
 }
 
@@ -77,6 +122,8 @@ CountEvidence EvidenceCollector::combine_answers(int64_t min_stamp_ns, Time now)
     const std::optional<Request>& request = link.answered_request;
     result.supported_end = std::max(result.supported_end, evidence.known_end);
     if (request) add_fragment({request->events.first, evidence.get_stamp_ns(0)});
+    if (request && request->count && request->events.first + 2 == request->count->end_event)
+      add_fragment({request->events.first + 1, evidence.get_stamp_ns(1)});
     std::ranges::for_each(evidence.latest_fragments, add_fragment);
     if (!link.is_required) continue;
     result.request_time =
@@ -84,6 +131,8 @@ CountEvidence EvidenceCollector::combine_answers(int64_t min_stamp_ns, Time now)
     result.can_contradict |= evidence.receives_every_trigger && !evidence.is_full;
     result.has_full_readout |= evidence.is_full;
   }
+  // A counter that lags never reaches the count from which the resync has to continue.
+  if (trigger_state_.is_resync_requested && has_counter_mismatch()) result.can_contradict = false;
   return result;
 }
 

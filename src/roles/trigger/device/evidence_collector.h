@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "roles/trigger/device/counter_comparison.h"
 #include "roles/trigger/device/fragment_agreement.h"
 #include "wire/manager_messages.h"
 
@@ -46,6 +47,8 @@ class EvidenceCollector {
   /// Forgets all answers.
   void open_run(RunNumber run);
   void exclude_sources(const ManagerStatus& status);
+  /// Forgets the mismatches of the counters that a new resync in `state` has reset.
+  void update_resync(const TriggerState& state);
   void handle_connect(SourceId source);
   void handle_disconnect(SourceId source);
   void handle_evidence(SourceId source, FragmentEvidence evidence);
@@ -66,6 +69,10 @@ class EvidenceCollector {
   /// True if, since the last call, a fragment's stamp has shown that a checked count was too high
   /// or too low for its time.
   bool take_contradiction() { return std::exchange(has_contradiction_, false); }
+  /// True if the counter of the only witness has been off by one trigger since some time after the
+  /// last resync. A larger offset, or one of several sources, may as well be a jump of the
+  /// hardware's counter, whose count a resync would adopt.
+  bool needs_resync() const;
 
   /// Adds the readouts whose answer is overdue to the sorted `sources`.
   void add_silent_sources(std::vector<SourceId>& sources, Time now) const;
@@ -74,23 +81,29 @@ class EvidenceCollector {
   struct Request {
     EventRange events;
     Time time;
-    std::optional<int64_t> count_time_ns;  // The hardware had counted all but the last by then.
+    std::optional<UnrecordedCount> count;  // The reading that the stamps are compared with.
   };
   struct Link {
     bool is_connected = false;
     bool is_required = true;
+    bool is_witness = false;  // An answer in this run has had `receives_every_trigger`.
     std::optional<Request> pending_request;
     std::optional<Time> wait_start_time;  // Since then it owes an answer.
     std::optional<Request> answered_request;
     FragmentEvidence evidence;
+    CounterComparison comparison;  // Since the last resync.
   };
 
+  void compare_counters(Link& link, const UnrecordedCount& count);
+  bool has_second_witness() const;
+  bool has_counter_mismatch() const;
   void send_requests(const Request& request);
   CountEvidence combine_answers(int64_t min_stamp_ns, Time now) const;
 
   Transport& transport_;
   std::vector<Link> links_;
   RunNumber run_ = 0;
+  TriggerState trigger_state_;
   std::optional<Time> request_time_;
   bool has_contradiction_ = false;
 };
