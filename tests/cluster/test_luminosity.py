@@ -90,8 +90,11 @@ def read_logged_blocks(detector, blocks):
             end - start - overlaps.clip(0).sum(axis=1))
 
 
-def check_quality_flags(blocks, live_times_ns):
-    """Each flag of `blocks` has its reason. `live_times_ns` are those of the hardware's log."""
+def check_quality_flags(blocks, live_times_ns, lost_block_count):
+    """Each flag of `blocks` has its reason. `live_times_ns` are those of the hardware's log.
+
+    The trigger's disk was lost with the files of `lost_block_count` blocks.
+    """
     flag = talvik.QualityFlag
     lengths = blocks["end_time_ns"] - blocks["start_time_ns"]
     event_counts = blocks["end_event"] - blocks["first_event"]
@@ -101,6 +104,8 @@ def check_quality_flags(blocks, live_times_ns):
         | flag.NO_EVENTS * (event_counts == 0)
         | flag.MISSING_SOURCES * (blocks["incomplete"] > 0)
         | flag.SELECTION_ERRORS * (blocks["selection_errors"] > 0)
+        # The next block can have triggers before it has a file.
+        | flag.TIMES_LOST * (blocks["luminosity_block"] <= lost_block_count)
         | flag.UNCERTAIN * ((uncertain_times > 0) | (blocks["uncertain_events"] > 0)))
     assert not (blocks["quality_flags"] & ~possible_flags).any(), blocks
 
@@ -154,7 +159,8 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
     blocks, counts = run.load_luminosity_blocks(), run.load_path_counts()
     trigger_counts, live_times_ns = read_logged_blocks(detector, blocks)
     is_good = blocks["quality_flags"] == 0
-    check_quality_flags(blocks, live_times_ns)
+    check_quality_flags(blocks, live_times_ns,
+                        len(list(cluster.directory.glob("lost-record/block-*.tvt"))))
     assert blocks["end_event"][-1] == trigger_counts.sum() == detector.count_rows("trigger")
     assert blocks["vetoed"].sum() == detector.count_rows("veto")
     assert set(counts["prescale"][is_good, 0]) == {1, 2, 5, 1.5}

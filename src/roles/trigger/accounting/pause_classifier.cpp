@@ -130,12 +130,13 @@ void PauseClassifier::add_uncounted_time(const TriggerChunk& chunk) {
   const TriggerInterval& interval = chunk.interval;
   const bool has_lost_counters = chunk.corrections.dispute && has_unmeasured_time(interval);
   if (interval.paused_time > 0ns || (!enabling_time_ && has_lost_counters)) enabling_time_ = 0ns;
-  if (interval.vetoed_count > 0 || interval.first_event < interval.end_event)
-    enabling_time_.reset();
+  if (interval.vetoed_count > 0) enabling_time_.reset();
   if (!enabling_time_) return;
   const Duration added_time = *enabling_time_ > kCommandTimeout ? *enabling_time_ : 0ns;
   *enabling_time_ += sum_dead_times(interval.dead_times);
   if (*enabling_time_ > kCommandTimeout) uncounted_time_ += *enabling_time_ - added_time;
+  // The chunk with the first trigger can begin with the end of that dead time.
+  if (interval.first_event < interval.end_event) enabling_time_.reset();
 }
 
 void PauseClassifier::exclude_vetoes(MeasuredChunk& measured, double share) {
