@@ -153,6 +153,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 ## Tests and code
 
 - [simulator](simulator.md): The deterministic simulator
+- [intermittent-tests](intermittent-tests.md): Tests on real processes that failed now and then
 - [history-check](history-check.md): The independent history check
 - [final-promise-check](final-promise-check.md): The promises, and the last check of them under faults
 - [checking-recovery](checking-recovery.md): Checking unattended recovery

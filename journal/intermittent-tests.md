@@ -1,0 +1,54 @@
+# Tests on real processes that failed now and then
+
+CI refused three submissions in a row, each for one or two such tests. The last was `test_top_line_names_storage_node_that_is_down`.
+
+## What the tests shared, and the cures
+
+| Shared | Effect | Cure |
+|---|---|---|
+| The disk | Another writer raised `disk_filling` and `trigger_disk_filling` for 10 minutes. Another's sync delayed etcd | `tmp_path` is a sparse ext4 image of 128 GB, mounted with `nobarrier`. The harness no longer hides these alarms there |
+| The network | A test could take the ports of a stopped cluster | A network namespace for each test |
+| The cores | `ctest` ran two suites of 10 workers at once | Each of these suites runs alone. The tests marked `needs_idle_host` form the suite `idle_host`, with 8 cores for each |
+
+A kill or pause now returns once it has taken effect, and the tests signal nodes that fail together in one call. The wait compares start times, because a busy host reuses a process id within seconds.
+
+Rejected:
+
+- **tmpfs, or an image on tmpfs.** Pruning follows mounts and loop devices, and rightly refuses a destination in memory.
+- **One test at a time in `idle_host`.** Its tests take 570 s in all. A cluster of them needs under one core.
+
+Cost: about 0.5 s for each test under load. No sync of a test reaches a physical disk any more, so only injected faults make syncs slow.
+
+## Failures
+
+| | Test | Cause | Cure |
+|---|---|---|---|
+| 1 | `test_top_line_names_storage_node_that_is_down` (CI) | **Interference, probably.** The top line shows the first of the most severe alarms. `trigger_disk_filling` and `storage_down` are both warnings, and the first precedes and outlasts the wait. A writer of 6 GB reproduced the symptom. CI had kept no status | The private file system. The test also read an advice that changes when the node is declared down |
+| 2 | `test_fault_is_charged_to_its_cause` (6 rows), `test_blocked_syncs_are_charged_to_storage` (2) | **Overload.** A starved manager or filter was the true cause of a stall | `needs_idle_host` |
+| 3 | `test_continue_no_trigger_record_of_another_cluster` | **Race in the harness.** A dying process loses its environment, by which the harness finds it, before its sockets. The next launcher got `EADDRINUSE` | `Cluster.await_exit`, here and in three more tests |
+| 4 | `test_stop_hardware_before_the_credit_is_used[power_loss]` | **The product, probably.** An operator's mask of a dead readout began after the oldest undecided event, which then waited for a `source_timeout` of 1 h. The evidence for that start was not examined | [77bc86e6](mask-start.md) replaced that rule. No failure since |
+| 5 | `test_count_missed_resume_of_hardware_in_recorded_fraction` | **[A bug in the product](bugs/late-resume-is-partly-missing-from-recorded-fraction.md)** | Fixed |
+| 6 | `test_name_filter_that_holds_a_slow_event` | **Overload.** The filter was starved, and the alarm said that it did not respond | `needs_idle_host` |
+| 7 | `test_compute_the_logged_rate_from_one_stream_after_faults` | **An outdated test.** It replaces the trigger's disk, and did not know the new flag `TIMES_LOST` | It accepts that flag up to the block of the loss |
+
+Two races from an earlier review were cured without a new failure: `test_etcd_at_its_quota_is_named` killed the members one by one, and `request_from_active_manager` accepted the metrics of an unconfirmed manager.
+
+## Runs
+
+The host has 32 cores, of which these runs had 8. Other work loaded it throughout, so **no run shows an idle host, or the time of `.ci/run`**.
+The runs of `idle_host`, `promises` and `testbed` had a raised scheduling priority instead.
+
+| Suites | Commit | Workers | Load, median (max) | Result |
+|---|---|--:|---|---|
+| `cluster`, `regressions`, with the tests of `idle_host` | c945390d, before its rebase | 12 | 151 (191) | 9 of 1,054 failed (2, 3) |
+| `history` | The same | 3 | 157 (191) | 134 passed |
+| `cluster`, `regressions` | db91f159 | 12 | 174 (224) | 2 of 992 failed (4, 5) |
+| `idle_host` | db91f159 | 2 | 172 (202) | 62 passed |
+| `promises`, `testbed` | db91f159 | 1 | about 200 | Passed |
+| `cluster`, `regressions` | 77bc86e6 | 12 | 124 (169) | 1 of 1,003 failed (6) |
+| The 3 cases of test 4, 16 times | 77bc86e6 | 3 | 162 (169) | 48 passed |
+| `cluster`, `regressions` | 303ddc41 and the cure of 6 | 12 | 226 (355) | 1 of 1,008 failed (5) |
+| `history` | The same | 3 | 266 (355) | 134 passed |
+| `cluster`, `regressions` | 322bd457 and a wrong fix of 5 | 12 | 170 (226) | 1 of 1,024 failed (7) |
+| Test 5, 20 times | The same | 2 | 210 (226) | 4 failed |
+| Test 5, 24 times | 17850c89 and the fix of 5 | 3 | 127 (132) | 24 passed |
