@@ -40,7 +40,7 @@ class Race : public testing::TestWithParam<uint64_t> {
     wait_until(
         *cluster, "events are decided",
         [&] { return cluster->get_run().decided_below >= end_event; },
-        kProgressTimeout + from_seconds(kEventCount / rate));
+        kProgressTimeout + (rate > 0 ? from_seconds(kEventCount / rate) : 0ns));
   }
 
   bool wait_for(std::string_view goal, const std::function<bool()>& predicate) {
