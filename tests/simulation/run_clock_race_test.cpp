@@ -90,6 +90,31 @@ TEST_P(RunClockRace, MarkOutageOfAllNodesDuringStartAsUnmeasured) {
   check_unmeasured_start();
 }
 
+bool starts_run(const LogWrite& write) {
+  return !write.entry.empty() &&
+         std::ranges::any_of(
+             decode<LedgerEntry>(write.entry).value().records,
+             [](const auto& record) { return std::holds_alternative<RunStart>(record); });
+}
+
+TEST_P(RunClockRace, CountStallOfAllManagersDuringCommitOfStart) {
+  finish_first_run();
+  cluster->get_log().on_commit = [this,
+                                  check = cluster->get_log().on_commit](const LogWrite& write) {
+    check(write);
+    if (!starts_run(write)) return;
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role != Role::kManager) continue;
+      cluster->get_process(node).pause();
+      simulator.schedule(node.index == write.next.manager ? 3s : 3500ms,
+                         [this, node] { cluster->get_process(node).resume(); });
+    }
+  };
+  execute_command(*cluster, {Command::kStart});
+  simulator.run_for(2s);  // The standbys return.
+  check_run_clock();
+}
+
 TEST_P(RunClockRace, CountOutageOfTriggerDuringStart) {
   finish_first_run();
   lose_power_during_start({Role::kTrigger});

@@ -78,6 +78,16 @@ bool Manager::handle_message(const Frame& frame, Time now) {
 }
 
 Time Manager::advance(Time now) {
+  detect_stall(now);
+  return due_time_ = advance_role(now);
+}
+
+void Manager::detect_stall(Time now) {
+  constexpr Duration kMinStallTime = 100ms;
+  if (due_time_ < now - kMinStallTime) stall_ = {std::exchange(due_time_, kNever), now};
+}
+
+Time Manager::advance_role(Time now) {
   if (active_ && settings_.manager_count > 1 && replica_.is_writable() &&
       now >= isolation_check_time_) {
     isolation_check_time_ = now + kIsolationCheckInterval;
@@ -199,6 +209,15 @@ void Manager::apply_witnessed_starts() {
 void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
   transport_.require_version(replica_.get_state().version);
   update_timeline(is_recent || active_, now);
+  // etcd's response may have waited throughout a stall of this process.
+  if (active_ && std::ranges::any_of(entry.records, [](const LedgerRecord& record) {
+        return std::holds_alternative<RunStart>(record);
+      })) {
+    detect_stall(now);
+    const Time stall_start = std::max(stall_.first, replica_.get_confirmation_time());
+    if (stall_.second > stall_start)
+      clock_.get_timeline().add_witnessed_start(now - (stall_.second - stall_start));
+  }
   replica_.set_oldest_event_age(clock_.get_oldest_event_age(now));
   if (active_) active_->handle_commit(entry, now);
 }

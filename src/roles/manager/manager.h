@@ -43,6 +43,8 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   void handle_role_change(Time now) override;
   void request_witnesses() override;
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
+  Time advance_role(Time now);
+  void detect_stall(Time now);
   void resign_if_cut_off(Time now);
   Time send_wait_cause(Time now);
   void update_timeline(bool is_recent, Time now);
@@ -60,6 +62,8 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   std::map<NodeId, std::pair<RunNumber, Time>> witnessed_starts_;  // Of later runs than that.
   std::set<NodeId> connected_peers_;                               // Without managers.
   std::set<uint16_t> connected_managers_;                          // Includes this one.
+  Time due_time_ = kNever;                                         // Of the next `advance`.
+  std::pair<Time, Time> stall_;  // The last interval in which that was overdue.
   Time isolation_check_time_;
   Time wait_report_time_ = kNever;  // Of the next ManagerWait.
   EtcdHealth etcd_health_;

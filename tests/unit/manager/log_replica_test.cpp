@@ -47,7 +47,8 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
     EXPECT_TRUE(claims_.empty());
   }
 
-  void write(const LogWrite& write, WriteCallback /*callback*/) override {
+  void write(const LogWrite& write, WriteCallback callback) override {
+    write_callback_ = std::move(callback);
     claims_.push_back(write.next);
   }
   void read(uint64_t /*from_sequence*/, bool /*with_checkpoint*/, ReadCallback callback) override {
@@ -55,7 +56,9 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   }
   void handle_role_change(Time /*now*/) override {}
   void request_witnesses() override { ++witness_request_count_; }
-  void handle_entry(const LedgerEntry& /*entry*/, bool /*is_recent*/, Time /*now*/) override {}
+  void handle_entry(const LedgerEntry& /*entry*/, bool is_recent, Time /*now*/) override {
+    is_entry_recent_ = is_recent;
+  }
 
   ManagerSettings settings_ = parse_config("cluster.managers = 3");
   Time now_{1h};
@@ -63,6 +66,8 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   std::vector<Bytes> entries_;
   bool is_writer_alive_ = true;
   ReadCallback read_callback_;
+  WriteCallback write_callback_;
+  bool is_entry_recent_ = false;
   std::vector<LogHead> claims_;
   int witness_request_count_ = 0;
   LogReplica replica_{settings_, 1, /*incarnation=*/7, *this, *this};
@@ -74,6 +79,19 @@ TEST_F(LogReplicaTest, claim_next_epoch_at_once_when_active_manager_disconnects)
   run_for(1ms);
   ASSERT_EQ(claims_.size(), 1);
   EXPECT_EQ(claims_[0].epoch, 2);
+}
+
+TEST_F(LogReplicaTest, date_an_entry_that_has_beaten_the_claim) {
+  is_writer_alive_ = false;
+  replica_.handle_manager_disconnect(0, now_);
+  run_for(1ms);
+  ASSERT_EQ(std::exchange(claims_, {}).size(), 1);
+  entries_ = {encode(LedgerEntry{.epoch = 1, .records = {RunStart{.run = 1}}})};
+  head_.position = advance_position({}, entries_[0]);
+  write_callback_(head_, now_);
+  run_for(200ms);
+  EXPECT_EQ(replica_.get_state().run, 1);
+  EXPECT_TRUE(is_entry_recent_);
 }
 
 TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnects) {

@@ -151,6 +151,7 @@ void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
   set_head(snapshot.head, now);
   is_current_ = apply_snapshot(snapshot, now);
   read_time_ = now;
+  if (is_current_) current_time_ = now;
   if (is_current_) verify_witnesses();
 }
 
@@ -166,7 +167,7 @@ bool LogReplica::apply_snapshot(LogSnapshot& snapshot, Time now) {
     }
   }
   needs_checkpoint_ = false;
-  const bool is_recent = is_current_ && read_time_ && now - *read_time_ < kLowPriorityDelay;
+  const bool is_recent = current_time_ && now - *current_time_ < kLowPriorityDelay;
   for (Bytes& encoded : snapshot.entries) {
     if (uint16_t version = 0; Decoder(encoded).read(version) && !check_version(version))
       return false;

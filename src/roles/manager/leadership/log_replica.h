@@ -112,7 +112,9 @@ class LogReplica {
   Duration oldest_event_age_{};
 
   std::optional<Time> read_time_;  // The end of the last successful read.
-  bool is_current_ = false;        // The tail had reached the head at that time.
+  std::optional<Time>
+      current_time_;         // Of the last one that reached the head. A lost claim keeps it.
+  bool is_current_ = false;  // The tail had reached the head at that time.
   bool needs_checkpoint_ = true;
   Duration idle_time_{};          // Observed time without a change of the head.
   bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.

@@ -15,7 +15,8 @@ class RunTimeline {
   enum class Observation : uint8_t { kLate, kRecent, kOwnCommit };
 
   void handle_state(const LedgerState& ledger, Observation observation, Time now);
-  /// Notes that a readout has seen the start at `time`.
+  /// Notes that the start may have been committed as early as `time`, when a readout saw it or this
+  /// manager stalled.
   void add_witnessed_start(Time time) {
     start_time_ = std::min(start_time_.value_or(time), time);
     has_seen_start_ = true;
