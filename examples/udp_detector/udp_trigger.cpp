@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kReceiveBufferSize = 512 << 10;  // Holds a status and its continuations.
 constexpr int kMaxUnansweredPings = 3;
+constexpr int kMaxUnexecutedCommands = 100;  // The host sends one each millisecond.
 constexpr int kFirstPingTimeoutMs = 500;
 
 std::optional<Operation> find_operation(uint32_t transition_kind) {
@@ -98,7 +99,8 @@ class UdpTrigger {
   int read_counters(talvik_trigger_counters& counters, int64_t /*now_ns*/) {
     receive_statuses();
     if (result_ == TALVIK_NO_RUN) return result_;
-    if (!counters_) return TALVIK_PENDING;
+    // The host takes new counters as a sign that its credits are in force.
+    if (!counters_ || unexecuted_count_ > kMaxUnexecutedCommands) return TALVIK_PENDING;
     counters = *counters_;
     return TALVIK_OK;
   }
@@ -135,6 +137,7 @@ class UdpTrigger {
 
   void send_command() {
     ++command_.serial;
+    ++unexecuted_count_;
     socket_.send_datagram(detector_, &command_, sizeof command_);
   }
 
@@ -162,7 +165,8 @@ class UdpTrigger {
     const bool is_reordered = status.clock_ns < std::exchange(previous_clock_ns_, status.clock_ns);
     const bool follows_loss = status.serial == 0 && status.first_record > command_.next_record;
     if (is_reordered || follows_loss) return;
-    if (status.serial != 0) executed_serial_ = status.serial;
+    if (status.serial != 0 && std::exchange(executed_serial_, status.serial) != status.serial)
+      unexecuted_count_ = 0;
     const uint64_t end_record = status.first_record + status.record_count;
     if (status.record_count > 0)
       command_.next_record = std::min(command_.next_record, status.next_event);
@@ -198,6 +202,7 @@ class UdpTrigger {
   uint64_t sequence_ = 0;           // Of the latest transition.
   uint64_t transition_serial_ = 0;  // Of its first command.
   uint64_t executed_serial_ = 0;    // Of the last status, which its continuations lack.
+  int64_t unexecuted_count_ = 0;    // The commands that were sent since that has changed.
   int result_ = TALVIK_PENDING;
   uint64_t highest_token_ = 0;
   int64_t previous_clock_ns_ = 0;  // Of the last status.

@@ -1,5 +1,7 @@
 #include "roles/trigger/type_credits.h"
 
+#include <utility>
+
 #include "roles/trigger/accounting/pause_classifier.h"
 
 namespace talvik {
@@ -56,7 +58,9 @@ void TypeCredits::add_unknown_events(EventNumber end_event) {
 
 void TypeCredits::grant_credits(TriggerDevice& device, EventNumber released_below,
                                 Duration run_time, Time now) {
-  if (released_below != grants_.back().event) grants_.push_back({run_time, released_below});
+  is_software_ = device.is_software();
+  if (released_below != grants_.back().event)
+    grants_.push_back({std::max(run_time, grants_.back().time), released_below});
   for (const LimitedType& type : types_) {
     const uint32_t held_count = count_events_from(type.possible_events, released_below);
     device.set_type_credit(type.id, end_event_,
@@ -66,16 +70,21 @@ void TypeCredits::grant_credits(TriggerDevice& device, EventNumber released_belo
 
 void TypeCredits::add_reading(TimeInterval reading,
                               std::span<const TimeInterval> inactive_intervals) {
-  Duration start_time = reading.start;
-  for (; grants_.size() > 1 && grants_[1].time <= reading.end; grants_.pop_front()) {
-    if (grants_[1].time <= start_time) continue;
-    // Hardware that gives no reading has probably got no grant either.
+  while (grants_.size() > 1 && grants_[1].time <= reading.start - kCommandTimeout)
+    grants_.pop_front();
+  // Hardware that gives no reading has probably got no grant either. The readings may end up to
+  // kCommandTimeout after the grants.
+  if (!is_software_ && reading.end - reading.start > kCommandTimeout)
+    return add_dead_times(reading, grants_.front().event, inactive_intervals);
+  auto grant = std::prev(std::ranges::upper_bound(grants_, reading.start, {}, &TimedEvent::time));
+  for (Duration start_time = reading.start; grant != grants_.end() && grant->time <= reading.end;
+       ++grant) {
+    const auto next = std::next(grant);
     const Duration end_time =
-        reading.end - grants_[1].time > kCommandTimeout ? reading.end : grants_[1].time;
-    add_dead_times({start_time, end_time}, grants_.front().event, inactive_intervals);
-    start_time = end_time;
+        next == grants_.end() ? reading.end : std::clamp(next->time, start_time, reading.end);
+    add_dead_times({std::exchange(start_time, end_time), end_time}, grant->event,
+                   inactive_intervals);
   }
-  add_dead_times({start_time, reading.end}, grants_.front().event, inactive_intervals);
 }
 
 // One grant is in force throughout `interval`, so a type had credit until its last trigger in it.

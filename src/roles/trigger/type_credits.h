@@ -64,8 +64,9 @@ class TypeCredits {
   void add_unknown_events(EventNumber end_event);
 
   std::vector<LimitedType> types_;
+  bool is_software_ = false;
   EventNumber end_event_ = 0;
-  // Their `released_below`. The first one was in force at the end of the last reading.
+  // Their `released_below`. The first one was in force kCommandTimeout before the last reading.
   std::deque<TimedEvent> grants_{TimedEvent{}};
   std::vector<TypeDeadTime> dead_times_;
   std::vector<LimitedInterval> pending_intervals_;  // Not yet in `dead_times_`.

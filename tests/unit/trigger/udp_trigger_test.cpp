@@ -53,6 +53,38 @@ TEST(UdpTrigger, RepeatNoStartAfterHealthPollReadsAcknowledgement) {
   EXPECT_EQ(receive_command(detector, peer).operation, Operation::kResume);
 }
 
+TEST(UdpTrigger, GiveNoCountersWhileCommandsAreLost) {
+  const UdpSocket detector;
+  const uint16_t port = detector.bind_address(parse_address("127.0.0.1", 0));
+  const std::string parameters = nlohmann::json{{"port", port}}.dump();
+  UdpTrigger trigger(talvik_trigger_context{.parameters = parameters.c_str()});
+  talvik_trigger_counters counters{};
+  trigger.apply_transition({.kind = TALVIK_TRANSITION_RESUME,
+                            .sequence = 1,
+                            .fencing_token = 1,
+                            .run_id = 7,
+                            .counters = &counters},
+                           0);
+  sockaddr_in peer{};
+  Status status{.fencing_token = 1,
+                .serial = receive_command(detector, peer).serial,
+                .run_id = 7,
+                .luminosity_block_ns = 1000};
+  const auto wait_for_counters = [&] {
+    detector.send_datagram(peer, &status, status.get_size());
+    for (int elapsed_ms = 0; trigger.read_counters(counters, 0) != TALVIK_OK; ++elapsed_ms) {
+      ASSERT_LT(elapsed_ms, kTimeoutMs);
+      poll(nullptr, 0, 1);
+    }
+  };
+  wait_for_counters();
+  for (int count = 0; count < 200; ++count) trigger.set_credit_limit(100, 0);
+  detector.send_datagram(peer, &status, status.get_size());
+  EXPECT_EQ(trigger.read_counters(counters, 0), TALVIK_PENDING);
+  status.serial += 200;
+  wait_for_counters();
+}
+
 TEST(UdpTrigger, AcknowledgeTransitionWhoseRecordsNeedContinuation) {
   const UdpSocket detector;
   const uint16_t port = detector.bind_address(parse_address("127.0.0.1", 0));
