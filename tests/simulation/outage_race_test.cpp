@@ -110,6 +110,19 @@ TEST_P(OutageRace, AllControlMachinesCostNoDeadTime) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
+TEST_P(OutageRace, ShortStallOfTriggerNodeDuringControlOutageCostsNoDeadTime) {
+  prepare_cluster();
+  begin_outage(Role::kManager);
+  simulator.run_for(1s);
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(200ms);
+  cluster->get_process(kTriggerId).resume();
+  simulator.run_for(10s);
+  end_outage(Role::kManager);
+  simulator.run_for(3s);
+  EXPECT_LT(get_dead_seconds(), 0.05);
+}
+
 TEST_P(OutageRace, RejectionsAreReleasedWithoutStorage) {
   // The kept events leave about 900 gaps, and fill neither these buffers nor the filters.
   Workload workload = kWorkload;

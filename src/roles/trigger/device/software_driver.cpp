@@ -27,8 +27,11 @@ class SoftwareDriver final : public DeviceDriver {
       : DeviceDriver(settings, device, std::move(origin), now), creation_time_(now) {}
 
   Duration poll_device(const Conditions& conditions, Time now) override {
-    const bool has_stalled =
-        now - std::exchange(reading_time_, now) > settings_.tick + kMaxPollDelay;
+    const Duration poll_interval = now - std::exchange(reading_time_, now);
+    const bool has_stalled = poll_interval > settings_.tick + kMaxPollDelay;
+    // A manager that was silent before the stall is awaited only for the statuses that are queued.
+    if (has_stalled && !stall_end_time_ && conditions.status_age > poll_interval + kCommandTimeout)
+      wait_deadline_ = now + kMaxPollDelay;
     error_.clear();
     update_credit(conditions);
     // Its triggers reach each readout only within that readout's credit.
@@ -42,6 +45,7 @@ class SoftwareDriver final : public DeviceDriver {
       if (!is_ready(conditions, now)) return kStartPollInterval;
       start_clock(conditions, now);
       stall_end_time_ = now;
+      wait_deadline_ = kNever;
     }
     if (!get_run_time(now) || is_finished()) return settings_.tick;
     record_cause(*get_run_time(now), conditions.busy_cause);
@@ -50,10 +54,11 @@ class SoftwareDriver final : public DeviceDriver {
       return kStartPollInterval;
     follow_previous_clock(conditions, now);
     const RunPauses pauses = find_pauses(conditions, now);
-    if (stall_end_time_ &&
+    if (stall_end_time_ && now < wait_deadline_ &&
         pauses.confirmed_time < *get_run_time(*stall_end_time_) - kCommandTimeout)
       return kStartPollInterval;
     stall_end_time_.reset();
+    wait_deadline_ = kNever;
     schedule_triggers(conditions, pauses, now);
     return settings_.tick;
   }
@@ -258,6 +263,7 @@ class SoftwareDriver final : public DeviceDriver {
 
   Time creation_time_;
   std::optional<Time> stall_end_time_;      // Set until a status confirms the time before it.
+  Time wait_deadline_ = kNever;             // For that status.
   std::optional<Duration> unmeasured_end_;  // Set until the horizon has passed it.
   Duration highest_horizon_{};
   Duration lag_{};         // Of the horizon behind the run clock, at the start of the last poll.
