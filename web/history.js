@@ -36,6 +36,7 @@ function createRunRow(run) {
     ["retired", "pruned"].find((state) => run[state]) ?? run.state,
     ...[run.triggered, run.accepted, run.incomplete].map(formatCount),
     formatPercent(run.dead_time_fraction),
+    (run.count_is_lower_bound ? "(count is a lower bound) " : "") +
     (run.playback ? "(playback) " : "") + formatAttribution(run.user, run.comment) + stop];
 }
 

@@ -71,6 +71,7 @@ function renderBalance(status) {
   getElement("incomplete").classList.toggle("nonzero", status.incomplete > 0);
   setText("recorded", status.run === 0 ? "" : formatRecordedFraction(status));
   setText("run-totals", [
+    ...(status.count_is_lower_bound ? ["the trigger count is a lower bound"] : []),
     ...(status.menu.name ? [`selection ${status.menu.name} ${status.menu.version}`] : []),
     ...(status.reduced ? [`${formatCount(status.reduced)} rejected with a record of ` +
       `${formatCount(Math.round(status.reduced_bytes / status.reduced))} B`] : []),

@@ -211,6 +211,8 @@ struct ClusterStatus {
   Duration provisional_dead_time{};
   uint64_t provisional_vetoed = 0;
   Duration uncounted_time{};  ///< The part of `dead_times` in which no vetoes were counted.
+  bool is_count_lower_bound =
+      false;  ///< The run has ended, and more than `triggered` may have fired.
   std::optional<BusyCause> busy_cause;
   BusyCause bottleneck;  ///< What the oldest undecided event waits for.
   /// The late events that are being decided behind fresh ones. 0 in a stall or an overload.

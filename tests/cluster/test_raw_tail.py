@@ -73,6 +73,26 @@ def test_mark_count_and_save_further_fragments_after_power_loss(
     check_lower_bound(cluster, cluster.data_directory)
 
 
+def test_show_lower_bound_in_every_interface(cluster, detector):
+    start_run(cluster, detector, count_end=500, lost_event=500, fragment_end=600)
+    assert wait_for_stop(cluster)["count_is_lower_bound"]
+    live, offline = ("--config", cluster.config_path), ("--data", cluster.data_directory)
+
+    def check_event_query(source):
+        result = cluster.call("event", 1, 550, *source, check=False)
+        assert result.returncode != 0 and "lower bound" in result.stderr
+
+    check_event_query(live)
+    for command in (("status", *live), ("runs", *live), ("summary", cluster.data_directory)):
+        assert "lower bound" in cluster.call(*command).stdout, command
+    cluster.control("start", "--force")
+    cluster.wait_for_status(lambda status: status["run"] == 2)
+    check_event_query(live)
+    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["run"] == 2)
+    cluster.down()
+    check_event_query(offline)
+
+
 def test_save_tail_of_several_batches(cluster, detector):
     start_run(cluster, detector, rate_hz=20_000, count_end=500, lost_event=500)
     assert wait_for_stop(cluster)["triggered"] == 500

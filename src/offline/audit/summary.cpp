@@ -50,6 +50,13 @@ std::string format_totals(const json& report) {
       "Triggers", fmt::format("{} offered = {} triggered + {} vetoed, in {:.2f} s",
                               get_count(report, "offered"), get_count(report, "triggered"),
                               get_count(report, "vetoed"), duration));
+  for (const json& run : report.value("runs", json::array())) {
+    if (!run.value("count_is_lower_bound", false)) continue;
+    text += format_line(
+        "  lower bound",
+        fmt::format("run {} ended without a final count, so more triggers may have fired",
+                    run.at("run").dump()));
+  }
   if (const uint64_t count = report.value("unconfirmed_triggers", uint64_t{0}); count > 0) {
     text += format_line(
         "  unconfirmed",

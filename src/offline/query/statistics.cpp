@@ -4,6 +4,7 @@
 #include "config/load.h"
 #include "format/time_accounting.h"
 #include "ledger/recorded_fraction.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
 
 namespace talvik {
 namespace {
@@ -164,6 +165,7 @@ json format_run_index(const RunIndex& run, const LuminosityBlockSelection& selec
   result["luminosity_blocks"] = std::move(blocks);
   add_menu_summary(run, selection, result);
   result["unconfirmed_triggers"] = count_unconfirmed_events(run);
+  result["count_is_lower_bound"] = is_count_lower_bound(run);
   json& restarts = result["trigger_restarts"] = json::array();
   for (const TriggerRestart& restart : run.trigger_restarts) {
     restarts.push_back({{"record_lost", restart.is_record_lost},

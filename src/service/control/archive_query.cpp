@@ -76,14 +76,27 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
   throw HttpError(404, fmt::format("run={} does not exist; the last run is {}", run, status.run));
 }
 
+/// `event` must have no outcome in the archive.
+bool is_beyond_lower_bound(const Config& config, const ClusterStatus& status, RunNumber run,
+                           EventNumber event) {
+  if (run == status.run)
+    return status.is_count_lower_bound && event >= status.first_event + status.triggered;
+  const std::optional<json> summary =
+      query_archive(config, status, fmt::format("/v1/runs/{}/summary", run), {{"end_block", "0"}});
+  return summary && summary->value("count_is_lower_bound", false) &&
+         event >= summary->at("first_event").get<EventNumber>();
+}
+
 /// Names the state of an event that has no committed outcome.
-const char* classify_undecided_event(const ClusterStatus& status, RunNumber run, EventNumber event,
-                                     Time request_time) {
+const char* classify_undecided_event(const Config& config, const ClusterStatus& status,
+                                     RunNumber run, EventNumber event, Time request_time) {
   if (status.commit_age > kReportTimeout) {
     throw HttpError(503, "the manager cannot reach the outcome log, so its view may be outdated");
   }
   check_confirmation(status, request_time);
   if (run == 0 || run > status.run) throw_unknown_run(status, run);
+  if (is_beyond_lower_bound(config, status, run, event))
+    throw HttpError(409, describe_uncounted_event(run, event));
   if (run != status.run || !is_run_in_progress(status) || event < status.first_event) {
     return "not_triggered";
   }
@@ -148,6 +161,13 @@ void check_confirmation(const ClusterStatus& status, Time request_time) {
   throw OutdatedStatus(503, "the outcome log has not confirmed that this manager is still active");
 }
 
+std::string describe_uncounted_event(RunNumber run, EventNumber event) {
+  return fmt::format(
+      "event={} has no outcome but may have fired, because the trigger count of run={} is a lower "
+      "bound; `talvik dump --raw` lists the fragments beyond that count",
+      event, run);
+}
+
 void erase_trigger_checksum(json& outcome) {
   outcome.erase("trigger_block");
   outcome.erase("trigger_checksum");
@@ -173,7 +193,7 @@ json query_event(const Config& config, const ClusterStatus& status, RunNumber ru
   if (!outcome) {
     return {{"run", run},
             {"event", event},
-            {"outcome", classify_undecided_event(status, run, event, request_time)}};
+            {"outcome", classify_undecided_event(config, status, run, event, request_time)}};
   }
   const std::optional<json> record = query_trigger_record(config, status, run, event, *outcome);
   erase_trigger_checksum(*outcome);

@@ -50,4 +50,7 @@ RecordedLuminosityBlocks query_recorded_blocks(const Config& config, ClusterStat
 nlohmann::json forward_shift_query(const Config& config, const ClusterStatus& status,
                                    const std::string& path, QueryParameters parameters);
 
+/// Returns the error for an event beyond the end of a run whose count is a lower bound.
+std::string describe_uncounted_event(RunNumber run, EventNumber event);
+
 }  // namespace talvik

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "offline/query/queries.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/scan/data_source.h"
 #include "service/control/archive_query.h"
 
@@ -62,6 +63,8 @@ std::string query_event_offline(const std::filesystem::path& data_directory, Run
         data_directory.string(), run, event,
         trigger ? "was triggered" : "may have been triggered"));
   }
+  if (event >= header.start.first_event && is_count_lower_bound(ledger.read_run_index(run)))
+    throw std::runtime_error(describe_uncounted_event(run, event));
   return json{{"run", run}, {"event", event}, {"outcome", "not_triggered"}}.dump() + "\n";
 }
 

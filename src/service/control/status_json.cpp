@@ -196,6 +196,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("reassigned", status.counts.reassigned);
   visit("payload_bytes", status.counts.payload_bytes);
   visit("triggered", status.triggered);
+  visit("count_is_lower_bound", status.is_count_lower_bound);
   visit("vetoed", status.vetoed);
   visit("run_time_s", status.run_time);
   visit("paused_time_s", status.paused_time);

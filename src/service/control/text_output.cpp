@@ -110,6 +110,9 @@ std::string format_run_rows(const json& status) {
                                           "incomplete + {} in flight",
                                           get("triggered"), get("accepted"), get("rejected"),
                                           get("incomplete"), get("in_flight"))) +
+         (status.value("count_is_lower_bound", false)
+              ? format_row("", "the count is a lower bound: more triggers may have fired")
+              : "") +
          format_reduced_row(status) +
          format_row("dead time", fmt::format("{:.3f}%, {} triggers vetoed",
                                              status.at("dead_time_fraction").get<double>() * 100,
@@ -236,6 +239,8 @@ std::string format_runs_text(const json& runs) {
     if (run.at("pruned")) state = "pruned";
     if (run.at("retired")) state = "retired";
     std::string attribution = format_attribution(run.at("user"), run.at("comment"));
+    if (run.value("count_is_lower_bound", false))
+      attribution.insert(0, "(count is a lower bound) ");
     if (run.value("playback", false)) attribution.insert(0, "(playback) ");
     if (!get_text(run.at("stop_comment")).empty()) {
       attribution += "; stopped by " + format_attribution(run.at("stop_user"), run["stop_comment"]);

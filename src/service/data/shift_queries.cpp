@@ -45,6 +45,7 @@ json describe_run(const RunIndex& run) {
       {"vetoed", totals.vetoed_count},
       {"dead_time_fraction",
        compute_dead_time_fraction(totals.dead_times, get_active_time(totals))},
+      {"count_is_lower_bound", is_count_lower_bound(run)},
       {"playback", is_playback_run(run.start.plugins)},
       {"pruned", run.pruned},
       {"retired", run.retired},

@@ -165,6 +165,11 @@ std::optional<ReferenceLuminosityBlock> find_reference_block(const RunIndex& run
 // A reader asks for each block, and the text may have 768 KiB. Its keys are sorted.
 bool is_playback_run(std::string_view plugins) { return plugins.starts_with(R"({"playback":)"); }
 
+bool is_count_lower_bound(const RunIndex& run) {
+  return !run.block_qualities.empty() &&
+         (run.block_qualities.back().uncertainty.flags & Uncertainty::kCountIsLowerBound) != 0;
+}
+
 LuminosityBlockView get_block_view(const RunIndex& run, const RunMenu& menus, size_t index) {
   return {menus,
           run.luminosity_blocks.at(index),

@@ -42,6 +42,9 @@ struct LuminosityBlockView {
 /// `plugins` is RunStart::plugins.
 bool is_playback_run(std::string_view plugins);
 
+/// True if `run` has ended without a final count, so that events beyond its end may have fired.
+bool is_count_lower_bound(const RunIndex& run);
+
 /// Returns the luminosity block `index` of `run`. The arguments must outlive the result.
 LuminosityBlockView get_block_view(const RunIndex& run, const RunMenu& menus, size_t index);
 

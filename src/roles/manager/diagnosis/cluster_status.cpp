@@ -113,6 +113,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.provisional_vetoed = status.vetoed - std::min(status.vetoed, committed.vetoed_count);
   const CounterCorrections& corrections = ledger_.pending_blocks.open.corrections;
   status.uncounted_time = corrections.start_delay + corrections.uncounted_time;
+  status.is_count_lower_bound = ledger_.pending_blocks.open.ends_run && corrections.dispute;
   status.busy_cause = trigger_.status.busy_cause;
   status.bottleneck = bottleneck_.find_stall_cause();
   status.draining_event_count = scheduler_.count_draining_events(now);
