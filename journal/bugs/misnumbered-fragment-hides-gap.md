@@ -4,5 +4,5 @@
 - **Showed as** an event that lacked a source as `desynchronized`, with no gap record. The audit of a scenario calls such a loss unjustified.
 - **Cause.** The readout missed that trigger while it restarted, but held the previous fragment under its number. A gap covered only the events without any fragment.
 - **Fix.** A response that serves a wrong stamp for an event whose loss was expected extends its `gap_end` over that event.
-- **Test.** That seed is among the 2,000 of `simulation_seeds`, as long as the timing stays the same. It has no directed test.
+- **Test.** `extend_gap_over_missed_event_whose_number_another_fragment_has`.
 - **Cost.** None.

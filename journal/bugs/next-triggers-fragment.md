@@ -18,6 +18,7 @@ A tester (model) found both bugs.
   which is ten triggers at 10 kHz. And a mismatch only marked the block.
 - **Fix.** `CounterComparison` makes that comparison exact. For the only source, any mismatch marks the block. Eight in a row start a resync, if they exceed the skew or follow 32 exact readings, and the offset is one trigger.
   So hardware with real skew is not resynchronized for ever, and its blocks say that they are unverified.
+- **Result.** In one run of the example detector at 10 kHz, the wrong fragments ended after 2,700 events, all in one marked block. No block of the control was marked.
 - **Tests.** `ResyncOnlySourceWhoseLagIsWithinSkew`, `ResyncOnlySourceAtLowRate` and `CounterComparisonTest`.
 - **Cost.** The resync waits `manager.source_timeout` for the last fragment, which a lagging counter never sends. If the hardware's counter has jumped by one instead, it adds an incomplete event, in a marked block.
 

@@ -196,6 +196,22 @@ TEST(ReadoutTest, answer_request_for_another_stamp_although_the_buffer_is_full) 
   EXPECT_EQ(fixture.request_fragments({127, 1}, {get_stamp(127)}), FragmentResponse::kData);
 }
 
+TEST(ReadoutTest, extend_gap_over_missed_event_whose_number_another_fragment_has) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.deliver_message(kTriggerId, TriggerBatch{.run = kRun, .first_event = 5, .query = true});
+  fixture.source.add_fragment(5).trigger_time_ns = get_stamp(4).count();
+  fixture.run_for(10ms);
+  EXPECT_EQ(fixture.request_fragments({5, 1}, {get_stamp(5)}), FragmentResponse::kNotYet);
+  fixture.run_for(fixture.config.manager.source_timeout + 100ms);
+  fixture.deliver_message(
+      {Role::kFilter, 0},
+      FragmentRequest{
+          .run = kRun, .events = {5, 1}, .max_bytes = UINT32_MAX, .trigger_times = {get_stamp(5)}});
+  const FragmentResponse response = fixture.transport.take_messages<FragmentResponse>().at(0);
+  EXPECT_EQ(response.status, FragmentResponse::kData);
+  EXPECT_EQ(response.gap_end, 6);
+}
+
 TEST(ReadoutTest, start_timeouts_of_fired_events_before_their_first_request) {
   ReadoutFixture fixture({.needs_triggers = false});
   fixture.send_query();
