@@ -24,10 +24,11 @@ constexpr Duration kMinTimedInterval = 4ms;
 }  // namespace
 
 Broadcaster::Broadcaster(const TriggerSettings& settings, Transport& transport,
-                         const TriggerWindow& triggers)
+                         const TriggerWindow& triggers, bool is_software)
     : settings_(settings),
       transport_(transport),
       triggers_(triggers),
+      is_software_(is_software),
       links_(settings.source_count) {}
 
 void Broadcaster::close_run() {
@@ -35,7 +36,10 @@ void Broadcaster::close_run() {
   sendable_end_ = broadcast_end_ = 0;
   requested_events_.reset();
   timed_broadcast_.reset();
-  for (Link& link : links_) link.next_event = link.limit = std::nullopt;
+  for (Link& link : links_) {
+    link.next_event = link.limit = std::nullopt;
+    link.first_unsent_event = UINT64_MAX;
+  }
 }
 
 void Broadcaster::query_readouts(LedgerId ledger_id, RunNumber run, const TriggerState& state,
@@ -96,7 +100,8 @@ void Broadcaster::handle_disconnect(SourceId source) {
   links_[source].connected = false;
   links_[source].is_reconnecting = true;
   links_[source].is_leaving = links_[source].has_confirmation = false;
-  links_[source].next_event.reset();
+  if (const auto next_event = std::exchange(links_[source].next_event, std::nullopt))
+    links_[source].first_unsent_event = *next_event;
 }
 
 void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Time now) {
@@ -108,6 +113,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   link.alive_time =
       std::max(link.alive_time, now < stall_end_time_ + kDrainTime ? stall_start_time_ : now);
   link.is_unresponsive = link.is_reconnecting = false;
+  link.first_unsent_event = UINT64_MAX;
   link.is_leaving = credit.is_leaving;
   link.limit = credit.limit;
   link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
@@ -281,7 +287,14 @@ std::vector<SourceId> Broadcaster::get_silent_sources(Time now) const {
 }
 
 void Broadcaster::send_query(SourceId source) {
-  if (query_.run != 0) transport_.send({Role::kReadout, source}, query_);
+  if (query_.run == 0) return;
+  TriggerBatch query = query_;
+  // The triggers of an outage of the managers are announced long after their times.
+  if (const Link& link = links_[source]; is_software_ && !link.down && !link.is_masked) {
+    query.first_event = std::min(query.first_event,
+                                 std::max(link.first_unsent_event, triggers_.get_events().first));
+  }
+  transport_.send({Role::kReadout, source}, query);
 }
 
 void Broadcaster::send_triggers_to(SourceId source) {

@@ -28,8 +28,10 @@ class Broadcaster {
     std::vector<SourceId> failed_sources;
   };
 
-  /// The references must outlive it.
-  Broadcaster(const TriggerSettings& settings, Transport& transport, const TriggerWindow& triggers);
+  /// The references must outlive it. With `is_software`, a trigger exists for a source only once it
+  /// is announced.
+  Broadcaster(const TriggerSettings& settings, Transport& transport, const TriggerWindow& triggers,
+              bool is_software = false);
 
   /// Forgets all credit. Sends nothing until `query_readouts`.
   void close_run();
@@ -37,7 +39,8 @@ class Broadcaster {
   void query_readouts(LedgerId ledger_id, RunNumber run, const TriggerState& state, Time now);
   /// Of the last query; unset without one.
   std::optional<uint32_t> get_resync_count() const;
-  /// The events below `sendable_end` may be announced. A restarted readout starts at `position`.
+  /// The events below `sendable_end` may be announced. A restarted readout starts at `position`, or
+  /// at the first trigger of a software device that its previous process was not sent.
   void set_progress(EventNumber sendable_end, EventNumber position,
                     std::optional<Duration> run_time);
   /// The credit of a readout that is down or masked is not part of `get_limit`. Only those that are
@@ -82,6 +85,7 @@ class Broadcaster {
     bool is_unneeded = false;               // See ManagerStatus::unneeded_sources.
     bool is_masked = false;                 // Triggers fire without its credit.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
+    EventNumber first_unsent_event = UINT64_MAX;  // From a disconnect until its next credit.
     std::optional<EventNumber> limit;
     EventNumber announcement_limit = 0;
     EventNumber released_below = UINT64_MAX;
@@ -118,6 +122,7 @@ class Broadcaster {
   const TriggerSettings& settings_;
   Transport& transport_;
   const TriggerWindow& triggers_;
+  bool is_software_;
   std::vector<Link> links_;
   TriggerBatch query_;  // Its run is 0 until the readouts are queried.
   Time probe_time_;     // The earliest for the next probe of any readout.

@@ -31,7 +31,7 @@ Trigger::Trigger(const TriggerSettings& settings, uint64_t incarnation, Transpor
       device_(device),
       manager_(transport, settings.ledger_id),
       binding_(disk, settings.ledger_id != 0),
-      broadcaster_(settings_, transport, triggers_),
+      broadcaster_(settings_, transport, triggers_, device.is_software()),
       recorder_(disk,
                 [this](const TriggerChunk& chunk, Time now) {
                   const bool is_contiguous = run_.record.add_chunk(chunk);

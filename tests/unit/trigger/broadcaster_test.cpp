@@ -13,7 +13,10 @@ class BroadcasterTest : public testing::Test, public Transport {
   void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
                   std::span<const ByteView> /*payload*/) override {
     const TriggerBatch batch = decode<TriggerBatch>(body).value_or(TriggerBatch{});
-    if (batch.query) return;
+    if (batch.query) {
+      query_position = batch.first_event;
+      return;
+    }
     ++batch_count;
     skipped_count = batch.first_event - delivered_count;
     delivered_count += batch.times.count;
@@ -42,6 +45,7 @@ class BroadcasterTest : public testing::Test, public Transport {
   TriggerWindow triggers;
   TriggerSettings settings{.source_count = 1, .tick = 20ms, .silence_timeout = 600ms};
   Broadcaster broadcaster{settings, *this, triggers};
+  EventNumber query_position = 0;
   uint64_t probe_count = 0;
   uint64_t batch_count = 0;
   uint64_t delivered_count = 0;
@@ -67,6 +71,29 @@ TEST_F(BroadcasterTest, skip_triggers_beyond_the_credit_of_a_down_readout) {
   send_beyond_credit({.source_count = 1, .down_sources = {0}});
   EXPECT_EQ(delivered_count, 4);
   EXPECT_EQ(skipped_count, 6);
+}
+
+TEST_F(BroadcasterTest, restart_readout_at_first_unsent_trigger_of_generator) {
+  add_triggers({0, 100});
+  const auto get_position = [&](bool is_software, const ManagerStatus& status) {
+    Broadcaster sender{settings, *this, triggers, is_software};
+    sender.query_readouts(1, 1, {}, {});
+    sender.handle_credit(0, {.run = 1, .limit = 200}, {});
+    sender.set_progress(10, 10, 0ns);
+    sender.send_triggers({});
+    sender.handle_disconnect(0);
+    sender.exclude_sources(status);
+    sender.set_progress(100, 100, 0ns);
+    sender.send_triggers({});
+    // The first successor ends before its credit.
+    sender.handle_connect(0);
+    sender.handle_disconnect(0);
+    sender.handle_connect(0);
+    return query_position;
+  };
+  EXPECT_EQ(get_position(true, {.source_count = 1}), 10);
+  EXPECT_EQ(get_position(true, {.source_count = 1, .down_sources = {0}}), 100);
+  EXPECT_EQ(get_position(false, {.source_count = 1}), 100);
 }
 
 TEST_F(BroadcasterTest, hold_triggers_beyond_sendable_end) {
