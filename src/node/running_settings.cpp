@@ -19,9 +19,11 @@ std::string format_checksum(uint32_t checksum) {
 }
 
 // Only storage nodes are added to a running cluster, so the other roles have one checksum each.
-void add_addresses(const Config& config, std::map<std::string, std::string>& values) {
+void add_addresses(const Config& config, NodeId id, std::map<std::string, std::string>& values) {
   std::map<Role, uint32_t> checksums;
   for (const auto& [node, settings] : config.nodes) {
+    // An etcd member dials only the other members, and follows no reload.
+    if (id.role == Role::kEtcd && node.role != Role::kEtcd) continue;
     const std::string address =
         fmt::format("{}:{}", settings.endpoint.host, settings.endpoint.port);
     if (node.role == Role::kStorage) {
@@ -52,7 +54,7 @@ std::string format_running_settings(const Config& config, NodeId id) {
       {kVersionKey, std::to_string(get_own_build().newest_version)},
       {"cluster.name", config.cluster.name},
       {"data_directory", config.nodes.at(id).data_directory.string()}};
-  add_addresses(config, values);
+  add_addresses(config, id, values);
   if (id.role != Role::kEtcd) {
     // The status shows a difference, so this reveals only 16 bits.
     values["the secret"] =

@@ -60,6 +60,16 @@ TEST(RunningSettings, RefuseAMovedNodeAndAcceptAnAddedOne) {
   EXPECT_THAT(find_error(config), HasSubstr("the address of each trigger would change"));
 }
 
+TEST(RunningSettings, CompareOnlyTheMembersAddressesForEtcd) {
+  const NodeId member{Role::kEtcd, 0};
+  Config config = create_config();
+  const std::string settings = format_running_settings(config, member);
+  config.nodes.at({Role::kManager, 0}).endpoint.host = "127.0.0.4";
+  EXPECT_NO_THROW(check_running_settings(config, member, settings));
+  config.nodes.at(member).endpoint.host = "127.0.0.4";
+  EXPECT_THROW(check_running_settings(config, member, settings), InputError);
+}
+
 TEST(RunningSettings, IgnoreAKeyThatOnlyAnotherReleaseHas) {
   const std::string settings = format_running_settings(create_config(), kReadout) + "new.key=1\n";
   EXPECT_THAT(find_error(create_config(), settings), HasSubstr("new.key would change"));
