@@ -12,12 +12,13 @@ A block is good only if no witness contradicts it. A disagreement marks the bloc
 | Value | Witness | Effect |
 |---|---|---|
 | The count | Any required source has a fragment beyond it, with a stamp after the last counted trigger and before the reading | `COUNT_DISPUTED` |
-| | Every source that gets all triggers has one, and the count has stood still for 200 ms | The trigger is held, and the run ends as a lower bound |
+| | Every source that gets all triggers, and at least two, has three such, and the count has stood still for 200 ms | The trigger is held, and the run ends as a lower bound |
 | The dead time | A veto, or a count at the credit limit, while the dead time stands still | The gap between the enclosing triggers is uncertain live time |
 | The times | The restarted trigger node cannot read them | `TIMES_LOST` |
 
 The stamp tells a frozen counter from a front end whose counter is ahead: the latter's surplus fragment has the stamp of a counted trigger.
-One source may only mark, because a front end that triggers itself must not be able to hold a healthy detector.
+One source may only mark, because a front end that triggers itself must not be able to hold a healthy detector. If it is the only source that gets all
+triggers, its fragments at the stop make the count a lower bound, and are saved raw.
 
 The readouts are asked only while the count stands still, every 100 ms, so a run above some tens of Hz sends nothing. A block's marks are final at its end, so the reading
 that ends a block waits for an answer if no later reading has a higher count. No event waits for that, because there is none. The wait ends after 200 ms: a

@@ -72,6 +72,34 @@ TEST_P(BlockWitnessRace, MarkCountIfCounterAndRecordsFreezeJustBeforeStop) {
   expect_marked_run_with_all_outcomes(freeze_counter_and_records());
 }
 
+TEST_P(BlockWitnessRace, HoldNoTriggerForOneSpuriousTriggerOfEveryFrontEnd) {
+  const SourceId source_count = 1 + GetParam() % 2;
+  start_hardware(
+      {fmt::format("cluster.readouts={}", source_count), "trigger.luminosity_block=20s"});
+  get_hardware().faulty_sources = UINT64_MAX;
+  get_hardware().set_credit_margin(1'000'000);
+  simulator.run_for(100ms);
+  const int64_t stamp_ns = get_hardware_run().trigger_times_ns.back() + Duration(20ms).count();
+  for (SourceId source = 0; source < source_count; ++source) {
+    Bytes fragment(get_fragment_size(cluster->get_workload().max_payload_size));
+    cluster->get_workload().write_fragment(source,
+                                           {get_hardware_run().get_next_event(), stamp_ns, 1},
+                                           reinterpret_cast<FragmentHeader*>(fragment.data()));
+    get_hardware().injected_fragments.push_back(fragment);
+  }
+  simulator.run_for(600ms);
+  EXPECT_EQ(get_trigger_status().device_error, "");
+}
+
+TEST_P(BlockWitnessRace, InventNoEventForTheFragmentsOfASoleWitness) {
+  start_hardware({"cluster.readouts=1", "trigger.luminosity_block=1s"});
+  freeze_counter_and_records();
+  simulator.run_for(100ms);
+  stop_run();
+  EXPECT_TRUE(cluster->get_run().is_count_lower_bound);
+  EXPECT_EQ(cluster->get_run().decided_below, get_hardware().frozen_count);
+}
+
 TEST_P(BlockWitnessRace, MarkNoBlockOfHealthyHardwareAtLowRate) {
   start_hardware({"trigger.luminosity_block=1s", "trigger.rate=5Hz"});
   simulator.run_for(5s);

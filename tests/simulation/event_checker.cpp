@@ -1009,10 +1009,15 @@ void EventChecker::check_offered_count(const TriggerInterval& interval) {
   const uint64_t tolerance = runs_.back().trigger_stop_count;  // A restart shifts the phase.
   const std::map<uint32_t, Duration>& type_dead_times = runs_.back().type_dead_times;
   const uint32_t block = interval.luminosity_block;
-  const bool was_limited =
-      type_dead_times.at(block) > (block > 0 ? type_dead_times.at(block - 1) : 0ns);
-  // A tenth of the triggers has the limited type. This is six standard deviations above that.
-  const uint64_t max_skipped_count = was_limited ? scheduled_count / 5 + 9 : 0;
+  const Duration limited_time =
+      type_dead_times.at(block) - (block > 0 ? type_dead_times.at(block - 1) : 0ns);
+  // A tenth of the triggers in that time has the limited type. This is six standard deviations
+  // more.
+  const uint64_t max_skipped_count =
+      limited_time > 0ns ? scheduled_count * limited_time.count() /
+                                   (interval.end_time - interval.start_time).count() / 5 +
+                               9
+                         : 0;
   simulator_.require(offered_count <= scheduled_count + tolerance &&
                          (offered_count + tolerance + max_skipped_count >= scheduled_count ||
                           interval.paused_time > 0ns),

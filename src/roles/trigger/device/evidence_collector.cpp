@@ -167,7 +167,7 @@ Agreement EvidenceCollector::find_uncounted_triggers(CountedTriggers counted,
     return fragment.event >= counted.end_event && fragment.stamp_ns > counted.stamp_ns &&
            fragment.stamp_ns <= max_stamp_ns;
   };
-  bool has_witness = false;
+  size_t witness_count = 0;
   bool has_dissent = false;
   for (const Link& link : links_) {
     if (!link.is_required) continue;
@@ -175,13 +175,14 @@ Agreement EvidenceCollector::find_uncounted_triggers(CountedTriggers counted,
     const std::optional<Request>& request = link.answered_request;
     if (request && (is_uncounted({request->events.first, evidence.get_stamp_ns(0)}) ||
                     std::ranges::any_of(evidence.latest_fragments, is_uncounted))) {
-      has_witness = true;
+      ++witness_count;
     } else if (!request || evidence.receives_every_trigger) {
       has_dissent = true;
     }
   }
-  if (!has_witness) return Agreement::kNone;
-  return has_dissent ? Agreement::kSome : Agreement::kAll;
+  if (witness_count == 0) return Agreement::kNone;
+  if (has_dissent) return Agreement::kSome;
+  return witness_count == 1 ? Agreement::kSole : Agreement::kAll;
 }
 
 void EvidenceCollector::add_silent_sources(std::vector<SourceId>& sources, Time now) const {

@@ -35,7 +35,8 @@ struct TailEvidence {
 };
 
 /// How many of the required readouts show something. kAll omits those that may miss triggers.
-enum class Agreement : uint8_t { kNone, kSome, kAll };
+/// It needs two, and is kSole if there is only one.
+enum class Agreement : uint8_t { kNone, kSome, kSole, kAll };
 
 /// Asks the readouts for their fragments' event numbers and stamps, during one run. A readout is
 /// required unless it is down or masked. See journal/raw-tail.md.

@@ -9,6 +9,9 @@ constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kFragmentDelay = 10ms;
 // A contradiction that lasts this long is a fault of the counter and not of a reading.
 constexpr Duration kFreezeTime = 200ms;
+// The front ends may share a glitch, but that does not go on as the triggers of a frozen counter
+// do.
+constexpr uint64_t kMaxSpuriousTriggerCount = 2;
 constexpr int64_t kSkewNs = kMaxCounterSkew.count();
 
 }  // namespace
@@ -37,9 +40,11 @@ bool CountFreezeDetector::add_reading(const Reading& reading, const RecordQueue&
     request_time_ = now + kRequestInterval;
     evidence_.check_start(count_, now);
   }
-  const Agreement agreement = find_agreement(time_ns_ - kSkewNs);
-  is_frozen_ |= agreement == Agreement::kAll && Duration(time_ns_ - count_time_ns_) >= kFreezeTime;
-  return is_frozen_ || agreement != Agreement::kNone;
+  const int64_t max_stamp_ns = time_ns_ - kSkewNs;
+  if (find_agreement(count_, max_stamp_ns) == Agreement::kNone) return is_frozen_;
+  is_frozen_ |= Duration(time_ns_ - count_time_ns_) >= kFreezeTime &&
+                find_agreement(count_ + kMaxSpuriousTriggerCount, max_stamp_ns) == Agreement::kAll;
+  return true;
 }
 
 bool CountFreezeDetector::awaits_evidence(Time reading_time, Duration timeout, Time now) {
@@ -49,13 +54,13 @@ bool CountFreezeDetector::awaits_evidence(Time reading_time, Duration timeout, T
 }
 
 Agreement CountFreezeDetector::find_final_agreement() const {
-  return is_frozen_ ? Agreement::kAll : find_agreement(time_ns_ + kSkewNs);
+  return is_frozen_ ? Agreement::kAll : find_agreement(count_, time_ns_ + kSkewNs);
 }
 
 // A fragment with the stamp of a counted trigger shows only that its front end's counter is ahead.
-Agreement CountFreezeDetector::find_agreement(int64_t max_stamp_ns) const {
+Agreement CountFreezeDetector::find_agreement(EventNumber first_event, int64_t max_stamp_ns) const {
   return evidence_.find_uncounted_triggers(
-      {count_, last_stamp_ns_.value_or(count_time_ns_ + kSkewNs)}, max_stamp_ns);
+      {first_event, last_stamp_ns_.value_or(count_time_ns_ + kSkewNs)}, max_stamp_ns);
 }
 
 Duration DeadTimeFreezeDetector::add_reading(const Reading& reading) {

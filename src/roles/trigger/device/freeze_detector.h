@@ -26,7 +26,7 @@ class CountFreezeDetector {
   std::optional<int64_t> get_last_stamp_ns() const { return last_stamp_ns_; }
 
  private:
-  Agreement find_agreement(int64_t max_stamp_ns) const;
+  Agreement find_agreement(EventNumber first_event, int64_t max_stamp_ns) const;
 
   EvidenceCollector& evidence_;
   EventNumber count_;

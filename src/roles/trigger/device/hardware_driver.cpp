@@ -335,8 +335,9 @@ class HardwareDriver final : public DeviceDriver {
       const Agreement agreement = count_freeze_.find_final_agreement();
       if (agreement != Agreement::kNone)
         builder_.add_uncertainty({.flags = Uncertainty::kCountDisputed});
-      if (agreement != Agreement::kAll) return finish_run();
-      last_stamp_ns_ = count_freeze_.get_last_stamp_ns();
+      if (agreement < Agreement::kSole) return finish_run();
+      // The fragments of a sole witness make the count a lower bound, but add no event.
+      if (agreement == Agreement::kAll) last_stamp_ns_ = count_freeze_.get_last_stamp_ns();
       return await_fragments(now);
     }
     const CountEvidence evidence = evidence_.check_start(event_count_, now);
