@@ -137,6 +137,10 @@ std::vector<NodeId> ProcessTable::list_flagged_buffers() const {
   return nodes;
 }
 
+void ProcessTable::clear_buffer_flag(NodeId node) {
+  write_buffer_flag(entries_.at(node).buffer_file.get(), false);
+}
+
 void ProcessTable::release_empty_groups() {
   std::erase_if(leaderless_groups_, [this](pid_t group) {
     if (kill(-group, 0) == 0) return false;

@@ -47,6 +47,7 @@ class ProcessTable {
   pid_t get_process_id(NodeId node) const { return entries_.at(node).process_id; }
   /// Returns the readout processes, running or not, whose buffer a run needed at their last status.
   std::vector<NodeId> list_flagged_buffers() const;
+  void clear_buffer_flag(NodeId node);
   /// See open_run_lock.
   const FileLock& get_run_lock() const { return watchdog_.get_run_lock(); }
   /// Returns the process id of each started node. Thread-safe.

@@ -110,10 +110,31 @@ void Supervisor::handle_request(SupervisorClient client) {
       .push_back({std::move(client), get_monotonic_time()});
 }
 
+// The managers of other hosts may stop before this supervisor is asked to.
+bool Supervisor::release_idle_buffers() {
+  if (is_whole_cluster()) return false;
+  LocalCluster& cluster = driver_.get_cluster();
+  ProcessTable& processes = cluster.get_processes();
+  const ClusterStatus* status = driver_.get_status();
+  const bool has_run_ended =
+      status != nullptr && !status->is_unconfirmed && !is_run_in_progress(*status);
+  bool has_flag = false;
+  for (const NodeId node : processes.list_flagged_buffers()) {
+    if (processes.has_processes(node) ||
+        (cluster.is_start_pending(node) && !cluster.is_create_retry(node)))
+      continue;
+    if (has_run_ended) processes.clear_buffer_flag(node);
+    has_flag |= !has_run_ended;
+  }
+  return has_flag;
+}
+
 void Supervisor::update_monitor() {
-  const bool is_needed = signals_.is_stop_requested() || !stop_requests_.empty() ||
-                         !reload_requests_.empty() || !retiring_nodes_.empty() ||
-                         !stopped_retired_nodes_.empty() || edit_check_end_;
+  const bool awaits_run_end = release_idle_buffers();
+  const bool is_needed = awaits_run_end || signals_.is_stop_requested() ||
+                         !stop_requests_.empty() || !reload_requests_.empty() ||
+                         !retiring_nodes_.empty() || !stopped_retired_nodes_.empty() ||
+                         edit_check_end_;
   if (std::exchange(is_monitoring_, is_needed) == is_needed) return;
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();

@@ -37,6 +37,9 @@ class Supervisor {
   bool is_whole_cluster() const { return deployment_.is_whole_cluster(); }
   void handle_request(SupervisorClient client);
   void update_monitor();
+  /// Clears the buffer's flag of each readout that stays down, once its run has ended. Returns true
+  /// while such a flag remains.
+  bool release_idle_buffers();
   /// Moves to the directory that a mount or a rename has put at the path of the data directory.
   void follow_data_directory();
   /// Executes the installed program once all nodes run it, and nothing else is in progress.

@@ -76,6 +76,17 @@ def test_down_refuses_buffer_without_process_until_the_run_has_ended(cluster):
     cluster.call("down", *host, "--timeout", "60s")
 
 
+def test_stop_host_of_dead_readout_after_the_run_and_the_managers(cluster):
+    host = start_hosts(cluster, {"restart.policy": "never", "manager.source_timeout": "2s"})
+    with cluster.open_buffer("readout:3") as buffer:
+        cluster.kill_nodes("readout:3")
+        stop_run(cluster)
+        flag_offset = os.fstat(buffer.fileno()).st_size - 1
+        wait_until(lambda: os.pread(buffer.fileno(), 1, flag_offset) == b"\0", timeout=60)
+    with cluster.pause_nodes("manager:0", "manager:1", "manager:2"):
+        cluster.call("down", *host)
+
+
 def test_down_refuses_recovered_buffer_while_no_manager_answers(cluster):
     host = start_hosts(cluster)
     log_path = cluster.data_directory / host[-1] / "logs/readout-3.log"
