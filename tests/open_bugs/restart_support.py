@@ -1,4 +1,4 @@
-"""An installed program, and a source with scripted calls."""
+"""An installed copy of the program, for the tests of upgrades."""
 
 import shutil
 import subprocess
