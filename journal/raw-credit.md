@@ -41,6 +41,27 @@ data which cannot be replaced, in order to save an operator one command. Now the
 which needs the same filter and storage nodes. `raw_tail_unsaved` names the readout, and a mask gives up its fragments.
 No design can both stop without storage and keep them: the next run needs the readout's memory, and a stopped run's ledger is final.
 
+## A raw batch belongs to a luminosity block
+
+An outcome's batch is resolved by the decision of its events, and pruned with their block. A raw batch had neither, so it waited for the end of the run.
+
+| Option | Verdict |
+|---|---|
+| A deadline of so many ledger entries | A paused run writes few entries, and a prune would need a new field |
+| A record that prunes raw batches | A second kind of receipt, and it resolves no uncommitted batch |
+| **The key names a block. The manager commits the batch only until it commits that block** | No new record or field. A closed block's raw batches are final, so its transfer and its receipt cover them |
+
+The readout names the block after the open one, and a later one if its writes have recently outlasted blocks. The rest of the key is a counter and the source, because the 40 remaining
+bits are too few for random keys in a tail of 2 million batches. Keys of earlier releases are in another range, and still belong to the whole run.
+
+My first version saved corrupt fragments without this, and `test_raise_busy_while_the_open_block_can_still_be_stored` stalled with full disks.
+
+## What is still lost
+
+`RawChecker` makes each simulated run check the rule. Of the seeds below 8,000, it failed one, and now exempts that case, which `SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements` shows. A source with `trigger_types` lags while its readout misses
+the trigger's announcements. The readout keeps a fragment under the number of an event that the source does not answer. That outcome does not lack the source, so the release frees the fragment.
+The readout could only save every unverified fragment, although nearly all of them are in their events.
+
 ## A fragment that is later than `readout.gap_timeout`
 
 Its event is incomplete, and it is saved raw. A lost fragment and one that comes later than any given timeout look the same until that timeout, so an event
@@ -49,5 +70,5 @@ that credit has promised to another event. The manual no longer says that any re
 
 ## Costs
 
-A healthy run has 21 more bytes per exchange of statuses. A source that loses fragments faster than one raw batch at a time can be saved, about 100 MB/s,
-now causes dead time. The buffer's file is larger by a sparse area of 128 MiB and its directory.
+A healthy run has 28 more bytes per exchange of statuses. A source that loses fragments faster than one raw batch at a time can be saved, about 100 MB/s,
+now causes dead time. Fragments with a wrong checksum are saved too. The buffer's file is larger by a sparse area of 128 MiB and its directory.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "format/raw_fragments.h"
+
 namespace talvik {
 namespace {
 
@@ -183,6 +185,13 @@ bool LedgerSummary::is_pruned(RunNumber queried_run) const {
 
 EventNumber LedgerSummary::get_pruned_end(RunNumber queried_run) const {
   return is_pruned(queried_run) ? UINT64_MAX : retention.get_prune(queried_run).end_event;
+}
+
+EventNumber LedgerSummary::skip_pruned_batches(RunNumber queried_run,
+                                               EventNumber first_event) const {
+  const EventNumber event = std::max(first_event, get_pruned_end(queried_run));
+  if (event < kFirstBlockRawEvent) return event;
+  return std::max(event, get_first_raw_event(retention.get_prune(queried_run).block_count));
 }
 
 StorageNodeSummary LedgerSummary::get_storage_node(uint16_t node) const {

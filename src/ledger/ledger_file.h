@@ -68,7 +68,12 @@ struct LedgerSummary {
   bool is_pruned(RunNumber queried_run) const;
   /// The batches of the run with a lower first event are pruned.
   EventNumber get_pruned_end(RunNumber queried_run) const;
-  bool is_pruned(const BatchKey& key) const { return key.first_event < get_pruned_end(key.run); }
+  /// Returns the lowest first event from `first_event` on whose batch, of events or of raw
+  /// fragments, is not pruned.
+  EventNumber skip_pruned_batches(RunNumber queried_run, EventNumber first_event) const;
+  bool is_pruned(const BatchKey& key) const {
+    return key.first_event < skip_pruned_batches(key.run, key.first_event);
+  }
   StorageNodeSummary get_storage_node(uint16_t node) const;
 };
 

@@ -11,7 +11,7 @@ constexpr size_t kMinRowIntervalCount = 4;
 
 void MissingEventTable::add_outcome(const BlockOutcome& outcome, size_t max_interval_count) {
   for (const MissingRange& range : outcome.missing) {
-    if (range.reason == MissingReason::kMasked || range.reason == MissingReason::kCorrupt) continue;
+    if (range.reason == MissingReason::kMasked) continue;
     auto row = std::ranges::lower_bound(rows, range.source, {}, &Row::source);
     if (row == rows.end() || row->source != range.source) row = rows.insert(row, Row{range.source});
     const EventNumber first = outcome.first_event + range.first_index;

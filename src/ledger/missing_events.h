@@ -7,7 +7,7 @@ namespace talvik {
 struct BlockOutcome;
 
 /// For each source, the events of one run whose committed outcome lacks its fragment although it
-/// was neither masked nor corrupt. The table bounds its size by joining the lowest intervals of a
+/// was not masked. The table bounds its size by joining the lowest intervals of a
 /// source, so it may have further events, but omits none.
 struct MissingEventTable {
   struct Row {

@@ -15,11 +15,11 @@ struct RawContents {
   auto operator<=>(const RawContents&) const = default;
 };
 
-/// Two storage nodes have synced the batch. It counts as no event, and only a RunPrune deletes it.
+/// Two storage nodes have synced the batch. It counts as no event.
 /// After a timeout, a further batch may have the same `contents`.
 struct RawBatch {
   RawContents contents;
-  EventNumber first_event = 0;  ///< At least kFirstRawEvent.
+  EventNumber first_event = 0;  ///< At least kFirstRawEvent. See get_raw_batch_block.
   uint64_t batch_id = 0;
   std::array<uint16_t, 2> storage_nodes{};
   TALVIK_FIELDS(contents, first_event, batch_id, storage_nodes)

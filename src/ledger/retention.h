@@ -9,7 +9,8 @@ namespace talvik {
 inline constexpr const char* kPreparationPrefix = "prepare ";
 
 /// Storage nodes delete the batches of `run` whose first event is below `end_event`. Those hold
-/// only events of the first `block_count` luminosity blocks.
+/// only events of the first `block_count` luminosity blocks. They also delete those blocks' raw
+/// batches.
 struct LuminosityBlockPrune {
   RunNumber run = 0;
   uint32_t block_count = 0;

@@ -10,7 +10,8 @@ namespace talvik {
 struct RawWrite {
   static constexpr MessageType kType = MessageType::kRawWrite;
   RawContents contents;
-  TALVIK_FIELDS(contents)
+  EventNumber first_event = 0;  ///< Of the batch. Each repetition has another one.
+  TALVIK_FIELDS(contents, first_event)
 };
 
 /// Filter to manager, once, when the batch has two copies.

@@ -69,11 +69,11 @@ struct ReadoutStatus {
   /// It has freed the fragment of each lower event, or has queued it as raw. This acknowledges
   /// ManagerStatus::missing_events.
   EventNumber freed_below = 0;
-  bool has_raw_fragments = false;  ///< Its queue has uncommitted ones.
+  uint64_t raw_bytes = 0;  ///< Of the uncommitted raw fragments in its queue.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
                 counters, capacity_end, is_source_silent, sample_result, resync_count, health,
                 plugin_name, plugin_version, run_time, has_valid_fragment, saved_run, has_raw_tail,
-                outage_bytes, held_end, manager_time, freed_below, has_raw_fragments)
+                outage_bytes, held_end, manager_time, freed_below, raw_bytes)
 };
 
 }  // namespace talvik

@@ -185,7 +185,7 @@ def start_next_run(cluster):
 def test_prune_lost_raw_fragments_only_if_allowed(cluster, detector):
     take_run_with_tail(cluster, detector)
     cluster.down()
-    for path in cluster.data_directory.glob("storage-*/events/*/9223372*.tve"):
+    for path in cluster.data_directory.glob("storage-*/events/*/13835*.tve"):
         path.unlink()
     cluster.call("up", cluster.scenario_path, "--data", cluster.data_directory)
     status = cluster.wait_for_status(lambda status: "batches of raw fragments of run 1" in str(

@@ -8,6 +8,7 @@ from workload import DESYNCHRONIZED_SOURCE
 
 RawFragment = namedtuple("RawFragment", "run source event time payload has_valid_checksum")
 FIRST_RAW_EVENT = 1 << 63
+FIRST_BLOCK_RAW_EVENT = 3 << 62
 PAYLOAD_OFFSET = 48 + 32 + 32  # The headers of the batch, of its event and of its fragment.
 LOST, DESYNCHRONIZED, FAULT_DROP, FAULT_CORRUPT = 0, 4, 1, 2
 
@@ -48,13 +49,18 @@ def load_raw_batches(oracle, record, directory):
 
 
 def check_raw_copies(checker):
-    """Each committed batch is on two nodes until its run is pruned, and at the destination."""
+    """Each committed batch is on two nodes until it is pruned, and at the destination."""
     for _, batch in checker.ledger["raw_batch"]:
         locations = checker.record.raw_locations[batch.hash]
         node_count = sum(location.startswith("data/") for location in locations)
         checker.counts["raw_batches"] += 1
+        is_pruned = batch.run in checker.pruned_runs or any(
+            prune.run == batch.run
+            and 0 <= (batch.first_event - FIRST_BLOCK_RAW_EVENT) >> 40 < prune.block_count
+            for _, prune in checker.ledger["block_prune"]
+        )
         if (
-            (node_count < 2 and batch.run not in checker.pruned_runs)
+            (node_count < 2 and not is_pruned)
             or (checker.record.final_transfer and "tier0" not in locations)
             or len(checker.record.raw_batches.get(batch.hash, [])) != batch.fragment_count
         ):

@@ -87,6 +87,7 @@ void LedgerChecker::check_commit(const LogWrite& write) {
     const auto* change = std::get_if<SourceChange>(&record);
     if (change == nullptr || change->kind != SourceChange::kScheduledUnmask)
       events_.check_record(record);
+    raw_.check_record(record);
     storage_.check_record(record);
     if (std::holds_alternative<RunStart>(record)) start_epoch_ = entry.epoch;
     if (const auto* action = std::get_if<OperatorAction>(&record)) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/outcome_log.h"
+#include "simulation/raw_checker.h"
 #include "simulation/recovery_checker.h"
 #include "simulation/storage_checker.h"
 #include "wire/manager_messages.h"
@@ -13,6 +14,7 @@ class LedgerChecker {
   LedgerChecker(Simulator& simulator, const Config& config, const Workload& workload);
 
   EventChecker& get_events() { return events_; }
+  RawChecker& get_raw() { return raw_; }
   StorageChecker& get_storage() { return storage_; }
   RecoveryChecker& get_recovery() { return recovery_; }
   LedgerPosition get_position() const { return {chain_hashes_.size() - 1, chain_hashes_.back()}; }
@@ -29,6 +31,7 @@ class LedgerChecker {
   Simulator& simulator_;
   const Config& config_;
   EventChecker events_;
+  RawChecker raw_{simulator_, events_};
   StorageChecker storage_;
   RecoveryChecker recovery_;
   LogHead head_;

@@ -235,6 +235,7 @@ void check_progress(Cluster& cluster, bool with_persistent_fault) {
   if (with_persistent_fault) check_fault_tolerance(cluster);
   stop_run(cluster);
   check_final_state(cluster);
+  cluster.get_checker().get_raw().check_stopped_runs(cluster.get_hardware());
 }
 
 }  // namespace talvik::simulation

@@ -1,4 +1,7 @@
 // A readout frees no fragment of an unmasked source unless its event or a raw batch has it.
+#include <gtest/gtest-spi.h>
+
+#include "format/segment_file.h"
 #include "simulation/hardware_fixture.h"
 
 namespace talvik::simulation {
@@ -39,6 +42,29 @@ class RawCreditRace : public HardwareFixture {
     simulator.run_until([&] { return stamps_ns.size() == count; }, 1s, 20us);
     get_faults().on_fragments = nullptr;
     return stamps_ns;
+  }
+
+  /// `source` delivers a fragment with an implausible number, and the stamp 7.
+  void inject_wild_fragment(SourceId source) {
+    FragmentHeader header{
+        .event = uint64_t{1} << 40, .trigger_time_ns = 7, .run = 1, .source = source};
+    header.checksum = compute_fragment_checksum(header);
+    get_hardware().injected_fragments.emplace_back(view_object(header).begin(),
+                                                   view_object(header).end());
+  }
+
+  /// Counts the published segments with raw batches.
+  size_t count_raw_files() {
+    size_t count = 0;
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role != Role::kStorage) continue;
+      for (const auto& [path, inode] :
+           cluster->get_disk(node).get_file_system().get_durable_files()) {
+        const auto segment = parse_segment_name(path.substr(path.rfind('/') + 1));
+        count += segment && is_raw_batch(segment->lowest_event) ? 1 : 0;
+      }
+    }
+    return count;
   }
 
   /// Returns the events of run 1 whose outcome lacks source 1.
@@ -111,10 +137,7 @@ TEST_P(RawCreditRace, KeepRunOpenUntilRawFragmentsOfExactCountAreSaved) {
   for (const NodeId node : cluster->get_nodes()) {
     if (node.role == Role::kFilter) cluster->stop_node(node, StopMode::kKill);
   }
-  FragmentHeader header{.event = uint64_t{1} << 40, .trigger_time_ns = 7, .run = 1, .source = 1};
-  header.checksum = compute_fragment_checksum(header);
-  get_hardware().injected_fragments.emplace_back(view_object(header).begin(),
-                                                 view_object(header).end());
+  inject_wild_fragment(1);
   simulator.run_for(100ms);
   execute_command(*cluster, {Command::kStop});
   simulator.run_for(3s);
@@ -150,6 +173,99 @@ TEST_P(RawCreditRace, JoinFrontEndThatLosesItsLinkAfterItsStart) {
   for (const BlockOutcome& outcome : get_outcomes()) ASSERT_TRUE(outcome.missing.empty());
   get_faults() = {};
   finish_test();
+}
+
+TEST_P(RawCreditRace, SaveCorruptFragment) {
+  start_hardware();
+  cut_front_end();
+  simulator.run_until([&] { return !backlog.empty(); }, 1s, 20us);
+  backlog.front().front() ^= 1;  // In the checksum.
+  restore_front_end();
+  expect_missing_fragments_are_raw();
+}
+
+TEST_P(RawCreditRace, DeleteRawBatchWithItsLuminosityBlock) {
+  start_hardware({"trigger.luminosity_block=200ms"});
+  create_wrong_stamps(4);
+  wait_for("a batch is committed", [&] { return !get_records<RawBatch>().empty(); });
+  simulator.run_for(3s);
+  ASSERT_GT(count_raw_files(), 0);
+  const LuminosityBlockPrune prune =
+      cluster->get_checker().get_storage().get_possible_prunes().back();
+  execute_command(*cluster, {.kind = Command::kPruneBlocks,
+                             .run = 1,
+                             .force = true,
+                             .pruned_blocks = prune,
+                             .recorded_blocks = {.run_id = "run",
+                                                 .block_count = prune.block_count,
+                                                 .event_count = 1,
+                                                 .end_event = prune.end_event,
+                                                 .prunable_end = prune.end_event}});
+  simulator.run_for(1s);
+  EXPECT_EQ(count_raw_files(), 0);
+  finish_test();
+}
+
+TEST_P(RawCreditRace, PublishSegmentWithUncommittedRawBatchDuringRun) {
+  start_hardware({"trigger.luminosity_block=200ms"});
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == RawReport::kType && message.sender == kFilter0;
+  };
+  // Each source sends its first batch to another filter.
+  for (SourceId source = 0; source < 2; ++source) inject_wild_fragment(source);
+  simulator.run_for(300ms);
+  restart_node(kFilter0, StopMode::kKill);
+  cluster->get_network().should_delay = nullptr;
+  wait_for("both batches are committed", [&] { return get_records<RawBatch>().size() == 2; });
+  const uint64_t sequence = get_status().sequence;
+  wait_for("every node has published them", [&] {
+    return std::ranges::all_of(get_status().storage_nodes, [&](const StorageReport& node) {
+      return node.status.published_sequence >= sequence;
+    });
+  });
+  finish_test();
+}
+
+TEST_P(RawCreditRace, CommitRawBatchThatTakesLongerThanALuminosityBlock) {
+  start_hardware({"trigger.luminosity_block=100ms"});
+  for (const NodeId node : cluster->get_nodes()) {
+    if (node.role == Role::kFilter) cluster->get_network().add_delay(node, kStorage0, 400ms);
+    if (node.role == Role::kFilter)
+      cluster->get_network().add_delay(node, {Role::kStorage, 1}, 400ms);
+  }
+  inject_wild_fragment(1);
+  wait_for("the batch is committed", [&] { return !get_records<RawBatch>().empty(); });
+  EXPECT_EQ(cluster->get_run().state, RunState::kRunning);
+}
+
+// Expected failure: each fragment has the number of an event that the source does not answer. That
+// outcome does not lack the source, and the readout knows neither its type nor its stamp.
+TEST_P(RawCreditRace, SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements) {
+  constexpr NodeId kPartialReadout{Role::kReadout, 2};
+  start_cluster({"cluster.readouts=3", "trigger.rate=1kHz", "readout.buffer_size=200kB",
+                 "manager.source_timeout=3s"},
+                {.has_trigger_types = true}, HardwareSettings{});
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 5;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == kPartialReadout.index && event == missed_event;
+  };
+  cluster->get_network().block_link(kTriggerId, kPartialReadout);
+  simulator.run_for(500ms);
+  restart_node(kTriggerId, StopMode::kEmptyDisk);
+  cluster->get_network().break_connection(kTriggerId, kPartialReadout, 1ms);
+  cluster->get_network().unblock_link(kTriggerId, kPartialReadout);
+  simulator.run_for(2s);
+  stop_run();
+  size_t lost_count = 0;
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing) {
+      const EventNumber event = outcome.first_event + range.first_index;
+      const std::pair fragment(range.source, get_hardware_run().trigger_times_ns.at(event));
+      lost_count +=
+          event != missed_event && !cluster->get_run().raw_fragments.contains(fragment) ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, RawCreditRace, testing::Range<uint64_t>(0, 4));

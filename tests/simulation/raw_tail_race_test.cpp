@@ -128,13 +128,14 @@ TEST_P(RawTailRace, SaveDisagreeingFragmentsOfCountedEvents) {
 }
 
 TEST_P(RawTailRace, RestoreRawBatchOfLedgerFileWhoseEventsArePruned) {
-  start_hardware({"trigger.rate=500Hz", "manager.commit_interval=2ms"});
+  start_hardware(
+      {"trigger.rate=500Hz", "manager.commit_interval=2ms", "trigger.luminosity_block=20s"});
   const EventNumber missed_trigger = get_hardware_run().get_next_event() + 10;
   get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
     return source == 1 && event == missed_trigger;
   };
-  for (int second = 0; second < 120 && entries.size() < 2 * kLedgerFileEntries + 200; ++second)
-    simulator.run_for(1s);
+  simulator.run_for(21s);
+  ASSERT_GE(entries.size(), 2 * kLedgerFileEntries + 200);
   get_hardware().should_miss_trigger = nullptr;
   const LuminosityBlockPrune prune =
       cluster->get_checker().get_storage().get_possible_prunes().back();
@@ -148,6 +149,7 @@ TEST_P(RawTailRace, RestoreRawBatchOfLedgerFileWhoseEventsArePruned) {
                                                  .end_event = prune.end_event,
                                                  .prunable_end = prune.end_event}});
   ASSERT_EQ(get_records<LuminosityBlockPrune>().size(), 1);
+  ASSERT_GE(get_raw_batch_block(get_records<RawBatch>().at(0).first_event), prune.block_count);
   restart_node({Role::kStorage, get_records<RawBatch>().at(0).storage_nodes[0]},
                StopMode::kEmptyDisk);
   finish_test();

@@ -70,6 +70,13 @@ void StorageChecker::check_acknowledgement(uint16_t node, const BatchKey& key,
 }
 
 void StorageChecker::check_record(const LedgerRecord& record) {
+  if (const auto* batch = std::get_if<RawBatch>(&record);
+      batch != nullptr && !possible_prunes_.empty()) {
+    const LuminosityBlockPrune& closed = possible_prunes_.back();
+    simulator_.require(closed.run != batch->contents.run ||
+                           get_raw_batch_block(batch->first_event) >= closed.block_count,
+                       "late raw batch: its luminosity block is below {}", closed.block_count);
+  }
   for_each_batch(record, [this](const BlockOutcome& outcome) {
     const BatchKey key{outcome.run, outcome.first_event, outcome.batch_id};
     batches_[key] = {outcome};

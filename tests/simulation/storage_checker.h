@@ -1,6 +1,7 @@
 // Checks the promises about stored events against the disks themselves.
 #pragma once
 
+#include "format/raw_fragments.h"
 #include "simulation/event_checker.h"
 
 namespace talvik::simulation {
@@ -46,7 +47,9 @@ class StorageChecker {
   void check_receipt(const DeletionReceipt& receipt);
   void add_possible_prune(const LuminosityBlock& block);
   bool is_pruned(RunNumber run, EventNumber first_event) const {
-    return pruned_ends_.contains(run) && first_event < pruned_ends_.at(run);
+    return pruned_ends_.contains(run) &&
+           (first_event < pruned_ends_.at(run) ||
+            get_raw_batch_block(first_event) < pruned_block_counts_.at(run));
   }
   bool is_placed(const BatchKey& key, uint16_t node) const;
   void check_copy(const BatchKey& key, uint16_t node);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "format/raw_fragments.h"
 #include "offline/reader/trigger_paths.h"
 #include "offline/scan/recomputer.h"
 
@@ -49,6 +50,10 @@ void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
 void StorageAudit::finish_audit(std::vector<RawBatch> raw_batches) {
   std::ranges::sort(raw_batches, {}, &RawBatch::first_event);
   for (const RawBatch& batch : raw_batches) {
+    if (batch.first_event >= kFirstBlockRawEvent && window_first_event_ < kFirstBlockRawEvent) {
+      check_window(kFirstBlockRawEvent - 1);
+      window_first_event_ = ledger_.skip_pruned_batches(run_, window_first_event_);
+    }
     DecidedBlock block{create_outcome(batch)};
     block.outcome.storage_nodes = locator_.get_holders(block.outcome);
     add_block(block, std::array{TriggerTime{}});
@@ -62,8 +67,9 @@ void StorageAudit::check_window(EventNumber last_event) {
     scan_window(last_event);
     if (findings_.errors.count == earlier.errors.count) break;
     // A transfer may have pruned batches since `ledger_` was read. The others are scanned again.
-    const EventNumber pruned_end =
-        Ledger(source_, Ledger::OnConflict::kSkipShorter).get_summary().get_pruned_end(run_);
+    const EventNumber pruned_end = Ledger(source_, Ledger::OnConflict::kSkipShorter)
+                                       .get_summary()
+                                       .skip_pruned_batches(run_, window_first_event_);
     if (pruned_end <= window_first_event_) break;
     findings_ = earlier;
     window_first_event_ = pruned_end;

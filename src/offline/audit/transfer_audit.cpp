@@ -224,9 +224,13 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
       findings.errors.add_error("{}", error.what());
     }
   }
-  // The raw fragments are transferred last, but before the run is pruned.
-  if (!run.pruned && !directory->read_block_count()) return;
+  // The raw fragments beyond the closed blocks are transferred last, but before the run is pruned.
+  const bool has_all = run.pruned || directory->read_block_count();
+  const auto is_expected = [&](uint32_t block) {
+    return block >= first_block && (has_all || block < run.luminosity_blocks.size());
+  };
   for (const RawBatchGroup& batches : list_distinct_raw_batches(ledger, number)) {
+    if (!batches.belongs_to_block(is_expected)) continue;
     try {
       findings.transferred_bytes += read_raw_file(*directory, batches).size();
     } catch (const std::runtime_error& error) {

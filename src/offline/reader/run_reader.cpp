@@ -87,7 +87,16 @@ std::unique_ptr<RawFragmentReader> StoredRun::open_raw_fragments() const {
         fmt::format("run={} is pruned; read its raw fragments at its destination", info.run));
   return create_raw_fragment_reader(
       std::move(batches),
-      [finder = create_raw_batch_finder(dataset, info.run)](const RawBatchGroup& group) {
+      [finder = create_raw_batch_finder(dataset, info.run),
+       pruned_count = ledger.get_summary().retention.get_prune(info.run).block_count](
+          const RawBatchGroup& group) {
+        if (!group.belongs_to_block([=](uint32_t block) { return block >= pruned_count; })) {
+          throw InputError(
+              fmt::format("{} raw fragments of source={} are pruned with luminosity_block={}; read "
+                          "them at their destination",
+                          group.contents.fragment_count, group.contents.source,
+                          get_raw_batch_block(group.first_event)));
+        }
         return fetch_raw_fragments(*finder, group);
       });
 }

@@ -199,6 +199,17 @@ RemoteFile RemoteDestination::mirror_file(const fs::path& path, const std::strin
   return {server_, target, reader.compute_adler32()};
 }
 
+std::vector<RemoteFile> RemoteDestination::mirror_files(const ClaimedDirectory& directory,
+                                                        const std::vector<FileStamp>& files) const {
+  if (files.empty()) return {};
+  check_claim(directory);
+  std::vector<RemoteFile> uploaded;
+  uploaded.reserve(files.size());
+  for (const FileStamp& file : files)
+    uploaded.push_back(mirror_file(file.path, get_remote_path(directory, file.path)));
+  return uploaded;
+}
+
 std::vector<RemoteFile> RemoteDestination::mirror_block(const ClaimedDirectory& directory,
                                                         uint32_t block) const {
   check_claim(directory);

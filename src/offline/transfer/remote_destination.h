@@ -3,6 +3,7 @@
 #pragma once
 
 #include "offline/transfer/destination.h"
+#include "offline/transfer/destination_files.h"
 #include "offline/transfer/file_server.h"
 
 namespace talvik {
@@ -43,6 +44,9 @@ class RemoteDestination {
   /// Throws unless the identity and that claim are still there.
   void check_claim(const ClaimedDirectory& directory) const;
   bool is_complete(const ClaimedDirectory& directory) const;
+  /// Uploads each of `files`, which are in `directory`, unless the server has it already.
+  std::vector<RemoteFile> mirror_files(const ClaimedDirectory& directory,
+                                       const std::vector<FileStamp>& files) const;
   /// Uploads each file of the block that the server lacks, and compares its checksum of all. For a
   /// stream file that has left `directory`, it takes the manifest's checksum.
   std::vector<RemoteFile> mirror_block(const ClaimedDirectory& directory, uint32_t block) const;

@@ -4,6 +4,7 @@
 
 #include "ledger/selection_version.h"
 #include "offline/transfer/histogram_transfer.h"
+#include "offline/transfer/raw_fragment_transfer.h"
 #include "offline/transfer/records_transfer.h"
 #include "offline/transfer/timing_flags.h"
 
@@ -345,6 +346,22 @@ bool RunTransfer::advance_blocks() {
   return is_done;
 }
 
+JobResult RunTransfer::transfer_raw_block(const Dataset& source, const Ledger& ledger,
+                                          uint32_t block, const TransferOptions& options) const {
+  JobResult result;
+  for (const ClaimedDirectory& directory : directories_) {
+    const std::vector<FileStamp> files =
+        transfer_block_raw_fragments(source, ledger, run_, block, directory, options);
+    std::ranges::copy(files, std::back_inserter(result.files));
+    if (&directory != &directories_.front()) continue;
+    for (const RemoteDestination& remote : context_.remotes)
+      std::ranges::move(remote.mirror_files(directory, files),
+                        std::back_inserter(result.remote_files));
+  }
+  check_durable_files(result.files, options);
+  return result;
+}
+
 void RunTransfer::start_block_job(uint32_t block, Job& job) {
   TransferOptions options = options_;
   if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
@@ -363,7 +380,10 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
                 transfer_histograms(source, run_, {&description.block.interval, 1}, directories_,
                                     histogram_timeout);
               }
+              const JobResult raw = transfer_raw_block(source, *ledger, block, options);
               JobResult result = transfer_block(source, expected, directories_, options);
+              std::ranges::copy(raw.files, std::back_inserter(result.files));
+              std::ranges::copy(raw.remote_files, std::back_inserter(result.remote_files));
               result.is_recovered = !result.was_written && is_loss_recorded(*ledger, run_, block) &&
                                     is_block_readable(source, expected);
               for (const RemoteDestination& remote : context_.remotes)

@@ -100,6 +100,8 @@ class RunTransfer {
   bool has_manifests(uint32_t block) const;
   /// Returns true if no block that is closed so far needs a further job.
   bool advance_blocks();
+  JobResult transfer_raw_block(const Dataset& source, const Ledger& ledger, uint32_t block,
+                               const TransferOptions& options) const;
   void start_block_job(uint32_t block, Job& job);
   /// Returns when the result of `job` becomes too old to justify a deletion.
   Time get_expiry_time(const Job& job) const;

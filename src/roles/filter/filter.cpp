@@ -62,8 +62,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kFilter) return pool_.handle_message(frame, now);
   if (frame.peer.role == Role::kReadout) {
     if (frame.type != RawWrite::kType) return puller_.handle_response(frame, now);
-    return writer_.get_raw_writer().handle_write(frame, manager_.get_status().position.sequence,
-                                                 now);
+    return writer_.get_raw_writer().handle_write(frame, now);
   }
   if (frame.peer.role == Role::kStorage) {
     return writer_.handle_message(frame, now) ||

@@ -438,6 +438,7 @@ void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   status.trigger->confirmed_age = now - replica_.get_confirmation_time();
   status.trigger->outage = bottleneck_.get_trigger_outage(now);
   recovery_.fill_control(*status.trigger);
+  storage_.set_unsaved_raw_bytes(raw_batches_.count_unsaved_bytes());
   status.trigger->storage_limit = storage_.get_trigger_limit(
       progress_.mean_event_bytes, clock_.get_event_age(ledger_.decided_below, now), now);
   status.assigned_end =

@@ -18,6 +18,7 @@ class RawFragmentQueue {
   /// Never drops `fragment`, so the caller must stop adding soon after is_full.
   void add_fragment(ByteView fragment);
   bool is_empty() const { return batches_.empty(); }
+  size_t get_size_bytes() const { return size_bytes_; }
   /// True if a fragment that can wait elsewhere should do so.
   bool is_half_full() const { return size_bytes_ >= SpillArea::kMaxHeldSize / 2; }
   bool is_full() const { return size_bytes_ >= SpillArea::kMaxHeldSize; }

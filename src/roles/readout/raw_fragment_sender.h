@@ -25,6 +25,8 @@ class RawFragmentSender {
   Time send_due_batch(const ManagerStatus& status, bool is_final, Time now);
 
  private:
+  EventNumber create_first_event(uint32_t closed_block_count, Time now);
+
   SourceId source_;
   Transport& transport_;
   RawFragmentQueue queue_;
@@ -33,6 +35,9 @@ class RawFragmentSender {
   uint32_t retry_count_ = 0;
   std::optional<RawContents> sent_contents_;  // Of the oldest batch.
   std::optional<Time> send_time_;
+  uint32_t write_count_ = 0;
+  uint32_t first_block_ = 0;          // The first open luminosity block at its first write.
+  uint32_t elapsed_block_count_ = 0;  // The blocks that have closed since, as of the last call.
 };
 
 }  // namespace talvik

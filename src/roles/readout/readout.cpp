@@ -582,7 +582,7 @@ Time Readout::send_status_if_due(Time now) {
       status_.resolved_below < std::exchange(status_fired_end_, manager_.get_status().fired_end);
   status_.capacity_end = capacity_end;
   status_.has_raw_tail = manager_.get_status().is_count_final && status_.saved_run != run_;
-  status_.has_raw_fragments = has_unsaved_raw_fragments();
+  status_.raw_bytes = is_buffer_current() ? raw_.get_queue().get_size_bytes() : 0;
   status_.freed_below = freed_below_;
   status_.gap_end = gap_end_;
   status_.run_time = run_clock_.get_run_time(now);

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "format/raw_fragments.h"
 #include "offline/reader/local_files.h"
 
 namespace talvik {
@@ -41,10 +40,13 @@ class BatchedRawFragmentReader final : public RawFragmentReader {
 
 }  // namespace
 
-std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run) {
+std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run,
+                                       EventInterval first_events) {
   std::set<uint64_t> file_indexes;
   for (const RelocationSpan& span : ledger.get_summary().relocations) {
-    if (span.run == run && is_raw_batch(span.highest_event)) file_indexes.insert(span.file_index);
+    if (span.run == run && span.highest_event >= first_events.first &&
+        span.lowest_event < first_events.end)
+      file_indexes.insert(span.file_index);
   }
   std::vector<RawBatch> batches;
   for (const uint64_t file_index : file_indexes) {
@@ -55,17 +57,20 @@ std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run) {
       const LedgerEntry entry = decode_entry(cursor.read_entry());
       for (const LedgerRecord& record : entry.records) {
         const auto* batch = std::get_if<RawBatch>(&record);
-        if (batch != nullptr && batch->contents.run == run) batches.push_back(*batch);
+        if (batch != nullptr && batch->contents.run == run &&
+            batch->first_event >= first_events.first && batch->first_event < first_events.end)
+          batches.push_back(*batch);
       }
     }
   }
   return batches;
 }
 
-std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run) {
+std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run,
+                                                     EventInterval first_events) {
   std::vector<RawBatchGroup> groups;
   std::map<RawContents, size_t> group_indexes;
-  for (const RawBatch& batch : list_raw_batches(ledger, run)) {
+  for (const RawBatch& batch : list_raw_batches(ledger, run, first_events)) {
     if (group_indexes.emplace(batch.contents, groups.size()).second) groups.push_back({batch, {}});
     groups[group_indexes.at(batch.contents)].members.push_back(batch);
   }
@@ -73,9 +78,9 @@ std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNu
   return groups;
 }
 
-std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run) {
-  return std::make_shared<BatchFinder>(dataset, run, EventInterval{kFirstRawEvent, UINT64_MAX},
-                                       BatchFinder::Scope::kStagedToo);
+std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run,
+                                                     EventInterval first_events) {
+  return std::make_shared<BatchFinder>(dataset, run, first_events, BatchFinder::Scope::kStagedToo);
 }
 
 Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches) {

@@ -2,6 +2,7 @@
 // std::runtime_error for data that they cannot read.
 #pragma once
 
+#include "format/raw_fragments.h"
 #include "offline/reader/events/batch_finder.h"
 #include "offline/reader/ledger.h"
 #include "offline/reader/transferred/run_directory.h"
@@ -12,15 +13,27 @@ namespace talvik {
 /// The first batch with some contents. A readout that repeats a write causes more than one.
 struct RawBatchGroup : RawBatch {
   std::vector<RawBatch> members;  ///< All batches with these contents.
+
+  /// True if a member's luminosity block is one for which `predicate` holds.
+  bool belongs_to_block(const auto& predicate) const {
+    return std::ranges::any_of(members, [&](const RawBatch& batch) {
+      return predicate(get_raw_batch_block(batch.first_event));
+    });
+  }
 };
 
-/// Returns every RawBatch of `run`, in ledger order.
-std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run);
+inline constexpr EventInterval kAllRawEvents{kFirstRawEvent, UINT64_MAX};
+
+/// Returns every RawBatch of `run` whose `first_event` is in `first_events`, in ledger order.
+std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run,
+                                       EventInterval first_events = kAllRawEvents);
 /// Likewise, grouped by contents, and ordered by source.
-std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run);
+std::vector<RawBatchGroup> list_distinct_raw_batches(const Ledger& ledger, RunNumber run,
+                                                     EventInterval first_events = kAllRawEvents);
 
 /// Returns a finder for fetch_raw_fragments.
-std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run);
+std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, RunNumber run,
+                                                     EventInterval first_events = kAllRawEvents);
 Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches);
 
 /// Returns the file of a transferred batch, which holds only its fragments.

@@ -11,11 +11,12 @@ PayloadTarget RawBatchWriter::get_payload_target(const Frame& frame) {
   return {PayloadTarget::kReceive, &bytes[kRawBatchHeaderSize]};
 }
 
-bool RawBatchWriter::handle_write(const Frame& frame, uint64_t sequence, Time now) {
+bool RawBatchWriter::handle_write(const Frame& frame, Time now) {
   const std::optional<RawWrite> write = decode<RawWrite>(frame.body);
   auto arrival = arrivals_.extract(frame.peer.index);
   // A connection serves the following sources of its process too.
   if (!write || !arrival || write->contents.source < frame.peer.index) return false;
+  if (!is_valid_raw_event(write->first_event)) return false;
   const SourceId source = write->contents.source;
   const ByteView fragments = ByteView(arrival.mapped()).subspan(kRawBatchHeaderSize);
   if (compute_crc64(fragments) != write->contents.hash) return true;  // The readout repeats it.
@@ -23,9 +24,7 @@ bool RawBatchWriter::handle_write(const Frame& frame, uint64_t sequence, Time no
     if (previous->second.record.contents == write->contents) return true;
     replicator_.cancel_batch(previous->second.record.batch_id);
   }
-  // Keys that follow the ledger keep the ranges of the segments apart.
-  const EventNumber offset = (sequence % (1 << 30)) << 32 | random_.draw_bits() >> 32;
-  const BatchKey key{write->contents.run, kFirstRawEvent + offset, random_.draw_bits()};
+  const BatchKey key{write->contents.run, write->first_event, random_.draw_bits()};
   Batch& batch = batches_[source];
   batch = {{write->contents, key.first_event, key.batch_id}, std::move(arrival.mapped())};
   write_raw_batch_headers(key, batch.bytes);

@@ -11,13 +11,13 @@ namespace talvik {
 /// Passes the raw fragments of the readouts to a replicator, at most one batch of each at a time.
 class RawBatchWriter {
  public:
-  /// `replicator` must outlive it. `seed` makes the keys of the batches.
+  /// `replicator` must outlive it. `seed` makes the ids of the batches.
   RawBatchWriter(BatchReplicator& replicator, uint64_t seed)
       : replicator_(replicator), random_(seed) {}
 
   PayloadTarget get_payload_target(const Frame& frame);
-  /// `sequence` is that of the latest ledger entry. Returns false if `frame` is malformed.
-  [[nodiscard]] bool handle_write(const Frame& frame, uint64_t sequence, Time now);
+  /// Returns false if `frame` is malformed.
+  [[nodiscard]] bool handle_write(const Frame& frame, Time now);
   void cancel_batches();
   /// Returns `std::nullopt` if `stored` is not a raw batch.
   std::optional<RawReport> take_report(const BatchReplicator::StoredBatch& stored);

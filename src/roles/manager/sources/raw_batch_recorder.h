@@ -30,6 +30,8 @@ class RawBatchRecorder {
   /// Adds the reported batches.
   void collect_records(std::vector<LedgerRecord>& records);
   void handle_commit(const LedgerEntry& entry, Time now);
+  /// The raw fragments that the connected readouts have yet to save.
+  uint64_t count_unsaved_bytes() const;
   /// True once no readout is awaited.
   bool may_stop_run(Time now) const;
 

@@ -199,7 +199,8 @@ std::optional<StorageLimit> StorageMonitor::get_trigger_limit(uint64_t mean_even
   const std::optional<uint64_t> event_count = budget.count_events();
   if (!event_count) return std::nullopt;
   const EventNumber base = ledger_.first_event + decided_count;
-  StorageLimit limit{base + std::min(*event_count, UINT64_MAX - base)};
+  const uint64_t raw_count = std::min(unsaved_raw_bytes_ / budget.get_copy_bytes(), *event_count);
+  StorageLimit limit{base + std::min(*event_count - raw_count, UINT64_MAX - base)};
   if (oldest_event_age < kStalledEventAge) limit.cause = NodeId{Role::kStorage, fullest.second};
   return limit;
 }

@@ -41,6 +41,8 @@ class StorageMonitor {
   /// event can be pruned, so later events that filled the disks would block it forever. While
   /// storage is absent, no event takes space.
   EventNumber get_storable_below(uint64_t mean_event_bytes, Time now) const;
+  /// get_trigger_limit leaves room for so many bytes of raw fragments.
+  void set_unsaved_raw_bytes(uint64_t size_bytes) { unsaved_raw_bytes_ = size_bytes; }
   /// Limits the triggers to those that fit even if all are kept, as they are once a readout fails.
   /// A luminosity block can be pruned only after all its events are stored.
   std::optional<StorageLimit> get_trigger_limit(uint64_t mean_event_bytes,
@@ -107,6 +109,7 @@ class StorageMonitor {
   std::vector<StorageNode> nodes_;
   Time absence_start_ = kNever;
   bool is_absent_ = false;
+  uint64_t unsaved_raw_bytes_ = 0;
 };
 
 }  // namespace talvik

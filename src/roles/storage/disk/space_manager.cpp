@@ -13,10 +13,12 @@ constexpr size_t kMaxRemovalsPerJob = 16;
 constexpr Duration kMeasurementInterval = 5s;
 
 /// `name` may also be that of a quarantined segment, which has a further suffix.
-bool holds_only_pruned_batches(FileSystem& disk, RunNumber run, std::string_view name,
-                               EventNumber pruned_end) {
+bool holds_only_pruned_batches(FileSystem& disk, const LedgerSummary& ledger, RunNumber run,
+                               std::string_view name) {
   constexpr std::string_view kSuffix = ".tve";
   const auto segment = parse_segment_name(name.substr(0, name.find(kSuffix) + kSuffix.size()));
+  const EventNumber pruned_end =
+      ledger.skip_pruned_batches(run, segment ? segment->lowest_event : 0);
   if (pruned_end == UINT64_MAX || (segment && segment->highest_event < pruned_end)) return true;
   if (!segment || segment->lowest_event >= pruned_end || !name.ends_with(kSuffix)) return false;
   // A segment keeps its name when a rewrite removes its later batches.
@@ -29,8 +31,9 @@ bool holds_only_pruned_batches(FileSystem& disk, RunNumber run, std::string_view
 
 /// Returns true if no file of `run` is left to remove.
 bool remove_files_of_run(FileSystem& disk, const LedgerSummary& ledger, RunNumber run) {
-  const EventNumber pruned_end = ledger.get_pruned_end(run);
-  if (pruned_end == 0) return true;
+  if (!ledger.is_pruned(run) && ledger.retention.get_prune(run).block_count == 0 &&
+      ledger.get_pruned_end(run) == 0)
+    return true;
   const std::string directory = get_event_directory(run);
   const std::vector<std::string> names = disk.list_directory(directory);
   if (names.empty() && ledger.is_pruned(run)) {
@@ -42,7 +45,7 @@ bool remove_files_of_run(FileSystem& disk, const LedgerSummary& ledger, RunNumbe
   const auto remove_files = [&] {
     for_each_despite_errors(names, [&](const std::string& name) {
       if (removal_count == kMaxRemovalsPerJob ||
-          !holds_only_pruned_batches(disk, run, name, pruned_end))
+          !holds_only_pruned_batches(disk, ledger, run, name))
         return;
       disk.remove_file((directory + "/").append(name));
       ++removal_count;
@@ -82,7 +85,7 @@ SpaceManager::PruneState SpaceManager::get_prune_state() const {
   const LedgerSummary& ledger = context_.get_pruning_ledger();
   EventNumber end_sum = 0;
   for (const LuminosityBlockPrune& prune : ledger.retention.block_prunes)
-    end_sum += prune.end_event;
+    end_sum += prune.end_event + prune.block_count;
   return {ledger.retention.last_retired_run, ledger.pruned_runs.size(), end_sum};
 }
 

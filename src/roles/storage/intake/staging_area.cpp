@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "format/raw_fragments.h"
 #include "roles/storage/disk/file_io.h"
 
 namespace talvik::storage {
@@ -276,7 +277,10 @@ bool StagingArea::may_be_placed(const BatchKey& key) const {
   const LedgerSummary& ledger = context_.ledger;
   if (!batch.synced) return true;
   if (context_.get_pruning_ledger().is_pruned(key)) return false;
-  return (batch.recovered && keep_recovered_) || !ledger.is_decided(key) ||
+  const bool is_decided =
+      ledger.is_decided(key) ||
+      (key.run == closed_run_ && get_raw_batch_block(key.first_event) < closed_block_count_);
+  return (batch.recovered && keep_recovered_) || !is_decided ||
          std::ranges::any_of(batch.claims, [&](const CopyClaim& claim) {
            return claim.term == get_relocation_term(ledger, claim.kept_node);
          });

@@ -36,6 +36,11 @@ class StagingArea {
   bool is_loaded() const { return loaded_; }
   /// Returns the highest sequence number up to which no placed batch awaits publication.
   uint64_t get_published_sequence() const;
+  /// Notes that the archive has `block`, so no further raw batch of that block can be committed.
+  void close_block(const LuminosityBlock& block) {
+    closed_run_ = block.run;
+    closed_block_count_ = block.interval.luminosity_block + 1;
+  }
   /// Returns the location of a synced batch.
   std::optional<Location> find_batch(const BatchKey& key) const;
   uint64_t get_staged_bytes() const { return staged_bytes_; }
@@ -117,6 +122,8 @@ class StagingArea {
   uint64_t segment_count_ = 0;
   uint64_t staged_bytes_ = 0;  // Of `batches_`.
   uint64_t published_bytes_ = 0;
+  RunNumber closed_run_ = 0;
+  uint32_t closed_block_count_ = 0;  // Of `closed_run_`, as far as this process has seen.
   uint32_t load_count_ = 0;
   bool loaded_ = false;
   bool keep_recovered_ = true;

@@ -59,7 +59,9 @@ bool has_pruned_prefix(const LedgerSummary& ledger, const LedgerSummary& earlier
     if (!ledger.is_pruned(run)) return false;
   }
   return std::ranges::none_of(earlier.relocations, [&](const RelocationSpan& span) {
-    return is_raw_batch(span.highest_event) && !ledger.is_pruned(span.run);
+    return is_raw_batch(span.highest_event) &&
+           ledger.skip_pruned_batches(span.run, std::max(span.lowest_event, kFirstRawEvent)) <=
+               span.highest_event;
   });
 }
 

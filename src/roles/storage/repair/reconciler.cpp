@@ -106,6 +106,10 @@ void Reconciler::handle_entry(const LedgerEntry& entry) {
     unarchived_entries_.pop_front();
   }
   const uint64_t sequence = entry.previous.sequence + 1;
+  for (const LedgerRecord& record : entry.records) {
+    const auto* block = std::get_if<LuminosityBlock>(&record);
+    if (block != nullptr && sequence <= archived_sequence) parts_.staging.close_block(*block);
+  }
   if (sequence <= handled_sequence_) return;
   handled_sequence_ = sequence;
   if (sequence > archived_sequence) keep_unarchived_entry(entry);
