@@ -354,7 +354,8 @@ def check_faulty_runs(cluster):
         del expected["audit"]["ledger_entries"]
         if run == 3:  # The released audit overlooked the loss that its ledger records.
             expected["audit"].update(ok=False, error_count=1, errors=[ACCEPTED_LOSS_ERROR])
-        result = cluster.call("audit", *arguments, "--json", check=run != 3)
+        result = cluster.call("audit", *arguments, "--json", check=False)
+        assert result.returncode == (1 if run == 3 else 0), result.stdout + result.stderr
         check_contains(json.loads(result.stdout), expected)
 
 
@@ -379,8 +380,9 @@ def test_continue_released_open_run_with_its_configured_menu(faulty_runs):
     assert released and not any("trigger_record_lost" in row["flags"] for row in continued)
     assert ([(row["event"], row["outcome"]) for row in continued[:len(released)]]
             == [(row["event"], row["outcome"]) for row in released])
-    report = cluster.call("audit", cluster.data_directory, "--json", check=False).stdout
-    assert json.loads(report)["audit"]["errors"] == [ACCEPTED_LOSS_ERROR]
+    report = cluster.call("audit", cluster.data_directory, "--json", check=False)
+    assert report.returncode == 1
+    assert json.loads(report.stdout)["audit"]["errors"] == [ACCEPTED_LOSS_ERROR]
     cluster.call("audit", destination, "--run", 4)
     prescales = talvik.Run(cluster.data_directory, 5).load_path_counts()["prescale"]
     assert (prescales[:, 0] == 3).all()

@@ -17,9 +17,17 @@ class FileServer {
   /// Returns the next bytes of a file, or none at its end.
   using ChunkSource = std::function<std::span<const uint8_t>()>;
 
+  struct Attributes {
+    uint64_t size = 0;
+    uint64_t modification_time_s = 0;
+    bool operator==(const Attributes&) const = default;
+  };
+
   virtual ~FileServer() = default;
 
-  virtual bool has_file(const std::string& path) const = 0;
+  /// Returns `std::nullopt` if the file does not exist.
+  virtual std::optional<Attributes> read_attributes(const std::string& path) const = 0;
+  bool has_file(const std::string& path) const { return read_attributes(path).has_value(); }
   /// Returns up to the first 4 KiB, or `std::nullopt` if the file does not exist.
   virtual std::optional<std::string> read_text(const std::string& path) const = 0;
   /// Creates, syncs and closes the file, and creates its directories. Returns false if it exists.

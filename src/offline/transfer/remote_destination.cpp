@@ -72,7 +72,7 @@ bool has_same_run_id(const std::optional<std::string>& claim, const ClaimedDirec
 }  // namespace
 
 bool RemoteFile::is_current() const {
-  return server->has_file(path) && server->query_adler32(path) == adler32;
+  return attributes && server->read_attributes(path) == attributes;
 }
 
 bool is_remote_url(std::string_view text) {
@@ -173,17 +173,17 @@ bool RemoteDestination::is_complete(const ClaimedDirectory& directory) const {
 
 RemoteFile RemoteDestination::mirror_file(const fs::path& path, const std::string& target,
                                           std::optional<uint32_t> crc32c) const {
-  const bool exists = server_->has_file(target);
-  if (exists) {
-    const uint32_t adler32 = ChunkReader(path, crc32c).compute_adler32();
-    if (server_->query_adler32(target) == adler32) return {server_, target, adler32};
-  }
+  RemoteFile file{server_, target, server_->read_attributes(target)};
+  const bool exists = file.attributes.has_value();
+  if (exists && server_->query_adler32(target) == ChunkReader(path, crc32c).compute_adler32())
+    return file;
   const std::string suffix = fmt::format("{:016x}", draw_system_random());
   const std::string partial = target + ".partial-" + suffix;
   ChunkReader reader(path, crc32c);
   if (!server_->create_file(partial, [&] { return reader.read_chunk(); }))
     throw std::runtime_error(fmt::format("{}/{} exists already", url_, partial));
   try {
+    file.attributes = server_->read_attributes(partial);
     const uint32_t expected = reader.compute_adler32();
     if (const uint32_t actual = server_->query_adler32(partial); actual != expected) {
       throw std::runtime_error(fmt::format("{}/{} has adler32={:08x} after its upload, not {:08x}",
@@ -196,7 +196,7 @@ RemoteFile RemoteDestination::mirror_file(const fs::path& path, const std::strin
   // Even a damaged file may hold the last copy of an event.
   if (exists) server_->rename_file(target, target + ".replaced-" + suffix);
   server_->rename_file(partial, target);
-  return {server_, target, reader.compute_adler32()};
+  return file;
 }
 
 std::vector<RemoteFile> RemoteDestination::mirror_files(const ClaimedDirectory& directory,
@@ -220,8 +220,9 @@ std::vector<RemoteFile> RemoteDestination::mirror_block(const ClaimedDirectory& 
   for (const ManifestFile& file : manifest->files) {
     const fs::path path =
         directory.get_path() / get_stream_file_path(manifest->run, block, file.stream);
-    const RemoteFile uploaded{server_, get_remote_path(directory, path), file.adler32.value_or(0)};
-    if (file.adler32 && uploaded.is_current()) {
+    const std::string target = get_remote_path(directory, path);
+    const RemoteFile uploaded{server_, target, server_->read_attributes(target)};
+    if (uploaded.attributes && server_->query_adler32(target) == file.adler32) {
       files.push_back(uploaded);
     } else if (fs::exists(path)) {
       files.push_back(mirror_file(path, uploaded.path, file.crc32c));

@@ -15,7 +15,7 @@ bool is_remote_url(std::string_view text);
 struct RemoteFile {
   std::shared_ptr<const FileServer> server;
   std::string path;
-  uint32_t adler32 = 0;
+  std::optional<FileServer::Attributes> attributes;  ///< From before its checksum was compared.
 
   /// False if the server has lost or changed it since. Throws std::runtime_error if that fails.
   bool is_current() const;

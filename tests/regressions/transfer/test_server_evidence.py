@@ -7,6 +7,12 @@ from test_xrootd import server  # noqa: F401
 from transfer_support import (PRUNE, SETTINGS, call_transfer, count_pruned_blocks, read_summary,
                               take_run)
 
+CHECKSUM_PROGRAM = """#!/usr/bin/python3
+import sys, zlib
+open({log_path!r}, "a").write(sys.argv[1] + "\\n")
+print("%08x" % zlib.adler32(open(sys.argv[1], "rb").read()))
+"""
+
 
 def test_upload_again_what_a_server_loses_before_the_pruning(
         cluster, server, start_transfer, tmp_path):  # noqa: F811
@@ -55,3 +61,18 @@ def test_mark_a_run_as_incomplete_on_a_new_server(cluster, server, tmp_path):  #
     assert "run=1 is retired" in call_transfer(cluster, *arguments, "--new-destination").stdout
     assert (server.root / "run-000001/incomplete.json").exists()
     assert not (server.root / "run-000001/complete.json").exists()
+
+
+def test_ask_for_the_checksum_of_each_uploaded_file_once(cluster, server, tmp_path):  # noqa: F811
+    """A server may read the whole file for it, which a receipt has no time for."""
+    program_path, log_path = server.directory / "checksum", server.directory / "checksum.log"
+    program_path.write_text(CHECKSUM_PROGRAM.format(log_path=str(log_path)))
+    program_path.chmod(0o755)
+    server.start(f"xrootd.chksum adler32 {program_path}")
+    cluster.up(SETTINGS)
+    take_run(cluster, 10)
+    cluster.call("format", "--destination", server.url)
+    output = call_transfer(cluster, tmp_path / "buffer", server.url, "--prune").stdout
+    paths = [path for path in log_path.read_text().splitlines() if ".tvx" in path]
+    # Only a repeated verification, on an overloaded host, asks for a file under its final name.
+    assert paths and (all(".partial-" in path for path in paths) or "is verified" in output)

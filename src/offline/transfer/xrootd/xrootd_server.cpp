@@ -21,13 +21,13 @@ class XrootdServer final : public FileServer {
         directory_(url.GetPath() + "/"),
         file_system_(url) {}
 
-  bool has_file(const std::string& path) const override {
+  std::optional<Attributes> read_attributes(const std::string& path) const override {
     XrdCl::StatInfo* information = nullptr;
     const XrdCl::XRootDStatus status = file_system_.Stat(directory_ + path, information);
-    delete information;
-    if (has_error(status, kXR_NotFound)) return false;
+    const std::unique_ptr<XrdCl::StatInfo> owned_information(information);
+    if (has_error(status, kXR_NotFound)) return std::nullopt;
     check_status(status, "stat", path);
-    return true;
+    return Attributes{information->GetSize(), information->GetModTime()};
   }
 
   std::optional<std::string> read_text(const std::string& path) const override {
