@@ -895,7 +895,17 @@ void EventChecker::check_progress(const TriggerProgress& progress) {
   runs_.back().trigger_checksums[progress.interval.luminosity_block] = progress.checksum;
   if (progress.ends_luminosity_block) check_closed_block(progress);
   // A repetition after a loss of the block's file has older totals.
-  if (runs_.back().type_dead_times.contains(progress.interval.luminosity_block)) return;
+  if (progress.ends_luminosity_block) {
+    TriggerProgress totals = progress;
+    totals.checksum = 0;
+    totals.uncertainty.flags |= Uncertainty::kTimesLost;
+    const auto [closed, is_new] =
+        runs_.back().closed_totals.try_emplace(progress.interval.luminosity_block, encode(totals));
+    simulator_.require(closed->second == encode(totals),
+                       "wrong dead time: closed block={} is repeated with other totals",
+                       closed->first);
+    if (!is_new) return;
+  }
   if (hardware_ != nullptr && !hardware_->get_run(progress.run).has_lost_power)
     runs_.back().powered_time = progress.interval.end_time;
   const uint64_t paused_vetoed_count = progress.corrections.paused_vetoed_count;

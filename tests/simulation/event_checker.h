@@ -55,6 +55,8 @@ struct RunHistory {
   std::vector<EventHistory> events;              ///< From `first_event` on.
   TriggerInterval luminosity;                    ///< The last committed block.
   std::map<uint32_t, Duration> type_dead_times;  ///< The run's sum at the end of each block.
+  std::map<uint32_t, Bytes>
+      closed_totals;  ///< By block: its progress, without the marks of a loss.
   uint64_t paused_vetoed_count = 0;
   uint64_t vetoed_count = 0;  ///< Of the committed blocks.
   Duration inactive_time{};   ///< Their dead and paused time.

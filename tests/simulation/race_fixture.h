@@ -33,14 +33,19 @@ class Race : public testing::TestWithParam<uint64_t> {
       if (!write.entry.empty()) entries.push_back(decode<LedgerEntry>(write.entry).value());
     };
     start_run(*cluster);
-    // At a few Hz, the triggers themselves take a part of the timeout.
-    constexpr uint64_t kEventCount = 10;
-    const double rate = cluster->get_config().trigger.rate;
-    const EventNumber end_event = cluster->get_run().decided_below + kEventCount;
-    wait_until(
-        *cluster, "events are decided",
-        [&] { return cluster->get_run().decided_below >= end_event; },
-        kProgressTimeout + (rate > 0 ? from_seconds(kEventCount / rate) : 0ns));
+    // At a few Hz, hardware may by chance offer under 10 triggers in time. All must be decided
+    // then.
+    const Duration deadline = simulator.get_time() + kProgressTimeout;
+    const auto has_decided_all_offered = [&] {
+      if (!hardware || simulator.get_time() < deadline - 10ms) return false;
+      const HardwareRun& run = cluster->get_hardware()->get_run(1);
+      return run.get_next_event() > 0 && run.dead_time_ns == 0 &&
+             cluster->get_run().decided_below == run.get_next_event();
+    };
+    const EventNumber end_event = cluster->get_run().decided_below + 10;
+    wait_for("events are decided", [&] {
+      return cluster->get_run().decided_below >= end_event || has_decided_all_offered();
+    });
   }
 
   bool wait_for(std::string_view goal, const std::function<bool()>& predicate) {
