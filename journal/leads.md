@@ -128,6 +128,7 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - `log` drops notices with equal time, kind and code, and omits `--from-event` and `--duration`. An alarm's end can be filed under the next run.
 - Before the first run, `ctl stop`, `pause` and `resync` name no run, so a delayed one can affect run 1.
 - A restarted readout lists a corrupt fragment as `lost`.
+- The check for a frozen dead time counter may mark hardware whose counter advances in steps of over 2 ms.
 - A `pending-loss-*` file names no ledger, so after a restored backup it may mark a block of another run.
 - `audit DIR` passes over retired runs without a warning, and `replay` does not check the dependencies again after a worker's restart.
 
@@ -148,6 +149,11 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - A restart of a storage node waits for a retirement, and so fails after 3 minutes. Its check passes with new credentials on disk, with which the node is then refused.
 - An event file with a damaged length of terabytes is scanned in steps of 4 KiB, which stops publication.
 - A damaged `disks` value in one etcd member keeps a stopped member from rejoining.
+- An etcd supervisor that dies between a promotion and the removal of its previous voter leaves a surplus voter, which raises the quorum.
+- A `mask` during an outage of the trigger node begins after the readout's highest fragment, which a wild number could put beyond a held trigger.
+- Seen: `ctl restart` of a source that keeps losing fragments still waited for complete events after 260 s.
+- A crash within `talvik format` can leave an `identity` without its disk id. `down FILE` may stop the managers before the readouts.
+- A Python script behind a relative link does not find the modules beside its target.
 
 ### Guards and commands
 - Seen: a greeting without the secret raises a critical `node_refused` that names a healthy node.
