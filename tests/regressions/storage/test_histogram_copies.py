@@ -19,6 +19,11 @@ def take_run_with_histograms(cluster, settings):
                    for path in cluster.data_directory.glob("storage-*/histograms/*/*.tvh")})
 
 
+def list_histogram_files(cluster, index):
+    return {path.name.removesuffix(".copy")
+            for path in cluster.data_directory.glob(f"storage-{index}/histograms/run-000001/*")}
+
+
 def test_keep_histograms_through_the_retirement_of_both_their_nodes(cluster):
     settings = {**create_settings(), "cluster.storage_nodes": 4}
     nodes = take_run_with_histograms(cluster, settings)[:2]
@@ -40,12 +45,16 @@ def test_retire_no_run_whose_histograms_may_be_on_a_silent_node(cluster, tmp_pat
     cluster.kill_nodes("storage:2")
     cluster.wait_for_status(lambda status: not status["storage_nodes"][2]["up"]
                             and status["settled"])
+    # `settled` does not wait until the other two have copied their files to each other.
+    wait_until(lambda: (names := list_histogram_files(cluster, 0)) == list_histogram_files(
+        cluster, 1) and not any(name.endswith(".tmp") for name in names))
     # Only storage:2 has the sums now.
     shutil.copytree(destination / "run-000001/histograms",
                     cluster.data_directory / "storage-2/histograms/run-000001", dirs_exist_ok=True)
-    for path in [*destination.glob("run-000001/histograms/*"),
-                 *cluster.data_directory.glob("storage-[01]/histograms/run-000001/*")]:
-        path.unlink()
+    with cluster.pause_nodes("storage:0", "storage:1"):  # One could restore the other's files.
+        for path in [*destination.glob("run-000001/histograms/*"),
+                     *cluster.data_directory.glob("storage-[01]/histograms/run-000001/*")]:
+            path.unlink()
     refusal = call_transfer(cluster, destination, *PRUNE, "--retire", check=False)
     assert refusal.returncode == 1 and "may have histograms on storage:2" in refusal.stderr
     cluster.start_node("storage:2")
