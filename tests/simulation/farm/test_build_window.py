@@ -2,7 +2,9 @@
 
 import json
 import os
+import statistics
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 
@@ -13,11 +15,17 @@ def simulate_farm(*settings):
 
 
 def test_slow_links_beside_one_fast_link_cause_no_dead_time():
-    report = simulate_farm("cluster.filters=300", "trigger.rate=5kHz", "trigger.duration=6s",
-                           "fragments.mean_size=1kB",
-                           'node=[{target="filter:1-299", link_rate="20Mbit"}]')
-    assert report["dead_time_fraction"] == 0
-    assert report["latency_ms"]["p999"] < 3000
+    def simulate_seed(seed):
+        return simulate_farm(f"seed={seed}", "cluster.filters=300", "trigger.rate=5kHz",
+                             "trigger.duration=6s", "fragments.mean_size=1kB",
+                             'node=[{target="filter:1-299", link_rate="20Mbit"}]')
+
+    with ThreadPoolExecutor(max_workers=2) as executor:
+        reports = list(executor.map(simulate_seed, range(1, 25)))
+    assert all(report["dead_time_fraction"] == 0 for report in reports)
+    # The p99.9 of one seed has a standard deviation of 1,100 ms around 1,780 ms. The limit is
+    # nearly 3 standard errors above that mean.
+    assert statistics.mean(report["latency_ms"]["p999"] for report in reports) < 2400
 
 
 def test_slow_readout_makes_no_event_late():

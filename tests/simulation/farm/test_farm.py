@@ -51,12 +51,14 @@ def test_overloaded_farm_decides_at_its_capacity(run_simulator, bottleneck, chan
     name, capacity = find_bottleneck(farm)
     assert name == bottleneck
     # With a full uplink, the ratio of one seed has a standard deviation of 0.033 around 0.87.
-    seed_count = 32 if bottleneck == "uplink" else 1
+    seed_count = 128 if bottleneck == "uplink" else 1
     reports = [parse_report(run_simulator(farm, 1.5 * capacity, "--set", f"seed={seed}"))
                for seed in range(1, seed_count + 1)]
     ratios = [report["decided_hz"] / capacity for report in reports]
-    assert statistics.mean(ratios) > 0.85
-    assert 0.77 < min(ratios) and max(ratios) < 1.03  # 0.77 is 3 standard deviations below 0.87.
+    assert statistics.mean(ratios) > (0.857 if bottleneck == "uplink" else 0.85)
+    # These limits are 3 and 5 standard deviations below 0.87. About 1 seed in 200 misses the first.
+    assert sum(ratio <= 0.77 for ratio in ratios) < seed_count / 32
+    assert 0.70 < min(ratios) and max(ratios) < 1.03
     assert all(report["missed"] for report in reports)
 
 
