@@ -30,6 +30,8 @@ Cost: about 0.5 s for each test under load. No sync of a test reaches a physical
 | 5 | `test_count_missed_resume_of_hardware_in_recorded_fraction` | **[A bug in the product](bugs/late-resume-is-partly-missing-from-recorded-fraction.md)** | Fixed |
 | 6 | `test_name_filter_that_holds_a_slow_event` | **Overload.** The filter was starved, and the alarm said that it did not respond | `needs_idle_host` |
 | 7 | `test_compute_the_logged_rate_from_one_stream_after_faults` | **An outdated test.** It replaces the trigger's disk, and did not know the new flag `TIMES_LOST` | It accepts that flag up to the block of the loss |
+| 8 | `test_retire_no_run_whose_histograms_may_be_on_a_silent_node` | **Race in the test.** It deleted files while the nodes still copied them | It waits for the copies, and pauses the nodes. A first version forgot the suffix `.copy`, and always timed out |
+| 9 | `test_give_stages_and_last_source_of_late_event` | **A wrong assumption of the test.** Only a sample of the late events has stage times, and the slowest was not in it | It takes the slowest event that has them |
 
 Two races from an earlier review were cured without a new failure: `test_etcd_at_its_quota_is_named` killed the members one by one, and `request_from_active_manager` accepted the metrics of an unconfirmed manager.
 
@@ -52,3 +54,11 @@ The runs of `idle_host`, `promises` and `testbed` had a raised scheduling priori
 | `cluster`, `regressions` | 322bd457 and a wrong fix of 5 | 12 | 170 (226) | 1 of 1,024 failed (7) |
 | Test 5, 20 times | The same | 2 | 210 (226) | 4 failed |
 | Test 5, 24 times | 17850c89 and the fix of 5 | 3 | 127 (132) | 24 passed |
+| `cluster`, `regressions` | 17850c89 and the cures of 5 and 7 | 12 | 163 (186) | 1 of 1,033 failed (8) |
+| `idle_host` | The same | 2 | 171 (186) | 63 passed |
+| `history` | 30597a05 | 3 | 166 (175) | 134 passed |
+| `cluster`, `regressions` | 3f13facc and the first version of cure 8 | 14 | 185 (251) | 1 of 1,032 failed (9). Interrupted before the last result |
+| Test 8, 20 times | 3f13facc and its cure | 10 | Not recorded | 20 passed |
+| Test 9, 20 times | 9a97331e and its cure | 10 | Not recorded | 20 passed |
+
+No run of `cluster` and `regressions` at this load was free of failures, and most runs showed a new one. Further rare failures are therefore likely.

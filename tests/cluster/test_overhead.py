@@ -25,9 +25,11 @@ def test_report_latency_without_selection_time(cluster):
 def test_give_stages_and_last_source_of_late_event(cluster):
     cluster.run({**SETTINGS, "cluster.managers": 1},
                 [create_fault("pause", "readout:2", at="500ms", length="1s")])
-    slowest = max(cluster.read_outcomes(), key=lambda row: int(row["latency_us"]))
-    command = ["event", "--data", cluster.data_directory, 1, slowest["event"]]
-    event = json.loads(cluster.call(*command, "--json").stdout)
+    # Only a sample of the late events has stage times, so take the slowest one that has them.
+    for row in sorted(cluster.read_outcomes(), key=lambda row: -int(row["latency_us"])):
+        command = ["event", "--data", cluster.data_directory, 1, row["event"]]
+        if "stages_s" in (event := json.loads(cluster.call(*command, "--json").stdout)):
+            break
     stages = event["stages_s"]
     assert sum(stages.values()) == pytest.approx(event["latency_s"], abs=0.1)
     assert stages["selection"] >= SELECTION_MS / 1000
