@@ -155,6 +155,8 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [simulator](simulator.md): The deterministic simulator
 - [intermittent-tests](intermittent-tests.md): Tests on real processes that failed now and then
 - [history-check](history-check.md): The independent history check
+- [open-bug-tests](open-bug-tests.md): Keeping a test for each open bug without risking CI
+- [new-promises](new-promises.md): The promises that were added after b35095bc
 - [final-promise-check](final-promise-check.md): The promises, and the last check of them under faults
 - [checking-recovery](checking-recovery.md): Checking unattended recovery
 - [assumptions](assumptions.md): Assumptions about Linux and etcd

@@ -1,6 +1,6 @@
 # A script imports an unlisted module through `sys.path`
 
-- **Found by** a tester (model). Script: `clients1/script_imports_unlisted_module_through_sys_path`.
+- **Found by** a tester (model). Script: `script_imports_unlisted_module_through_sys_path`.
 - **Showed as** two runs with equal menus that kept different events.
 - **Cause.** Whatever `sys.path` found counted as installed, and scripts often add their own directory to it.
 - **Fix.** The module's file decides. It is installed if the nearest known directory above it is a `site-packages`, a `dist-packages`, or was in
