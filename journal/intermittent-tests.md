@@ -62,3 +62,20 @@ The runs of `idle_host`, `promises` and `testbed` had a raised scheduling priori
 | Test 9, 20 times | 9a97331e and its cure | 10 | Not recorded | 20 passed |
 
 No run of `cluster` and `regressions` at this load was free of failures, and most runs showed a new one. Further rare failures are therefore likely.
+
+### With all fixes together
+
+| Tests | Commit | Load | Result |
+|---|---|---|---|
+| `.ci/run` | 851b8641 | 150 to 200 | The lint failed: a `.hpp` file was not formatted |
+| All but `regressions` and `open_bugs` | 30597a05 | 110 to 230 | `cluster` and `history` passed. Two [farm simulations](bugs/two-farm-tests-depend-on-their-seeds.md) and two timings of `DeclareDamageAfterSecondKill` failed, and are mended. In `idle_host`, `test_one_small_buffer_is_charged_to_its_readout` had 0.1 s of dead time without a known cause; the host was not idle |
+| All but `cluster`, `regressions`, `idle_host`, `open_bugs` and `simulation_farm` | f7b91ddf | 20 to 110 | Passed |
+
+At f7b91ddf, on a nearly idle 32-core host, one run of each production slice ended with a clean audit, no dead time and no incomplete event:
+
+| Scenario | Triggers | Latency, median / p99.9 |
+|---|--:|---|
+| `production_filters.toml`: 400 sources, 1 MB events, 15 filters of 8 slots, 1 kHz, 1% kept | 59,814 | 88 / 184 ms |
+| `production_farm.toml`: 4 sources, 10 kB events, 1,500 filters of 8 slots, 100 kHz, 1% kept | 6,001,775 | 81 / 161 ms |
+
+These single runs are no rating. Nobody has compared the saturated throughput before and after the fixes.
