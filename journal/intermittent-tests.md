@@ -70,6 +70,8 @@ No run of `cluster` and `regressions` at this load was free of failures, and mos
 | `.ci/run` | 851b8641 | 150 to 200 | The lint failed: a `.hpp` file was not formatted |
 | All but `regressions` and `open_bugs` | 30597a05 | 110 to 230 | `cluster` and `history` passed. Two [farm simulations](bugs/two-farm-tests-depend-on-their-seeds.md) and two timings of `DeclareDamageAfterSecondKill` failed, and are mended. In `idle_host`, `test_one_small_buffer_is_charged_to_its_readout` had 0.1 s of dead time without a known cause; the host was not idle |
 | All but `cluster`, `regressions`, `idle_host`, `open_bugs` and `simulation_farm` | f7b91ddf | 20 to 110 | Passed |
+| `.ci/run`, in 25 minutes | b9f15e6d | Nothing else | Passed |
+| `cluster`, `regressions` and `history`, twice at the same time, with 16 workers each, and beside a sweep of the simulator | b9f15e6d | 45 to 150 | Both passed: 1,163 tests each |
 
 At f7b91ddf, on a nearly idle 32-core host, one run of each production slice ended with a clean audit, no dead time and no incomplete event:
 
