@@ -38,6 +38,8 @@ class Process {
 
   /// Without a model, tasks take no time, the clock drifts, and some orders are random.
   void set_loop_model(const LoopModel& model);
+  /// Requires a LoopModel.
+  void multiply_speed(double factor) { model_->time_factor /= factor; }
   /// Charges `duration` to the running task. Requires a LoopModel.
   void consume_cpu(Duration duration);
   /// Returns the time that work of `duration` takes at the speed of this process.

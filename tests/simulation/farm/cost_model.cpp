@@ -24,6 +24,14 @@ void read_machine_group(TableReader& table, MachineGroup& group) {
   table.read_duration("stall_time", group.stall_time, 100us);
 }
 
+void read_slowdown(TableReader& table, Slowdown& slowdown) {
+  table.require_keys({"nodes", "speed", "at", "for"});
+  table.read_list("nodes", slowdown.nodes, parse_node_selector);
+  table.read_number("speed", slowdown.speed, 1e-6, 1);
+  table.read_duration("at", slowdown.at);
+  table.read_duration("for", slowdown.length);
+}
+
 void read_costs(TableReader& table, CostModel& costs) {
   table.read_duration("wakeup_time", costs.wakeup_time);
   table.read_duration("send_time", costs.send_time);
@@ -47,6 +55,9 @@ void read_costs(TableReader& table, CostModel& costs) {
   table.read_boolean("trigger_hardware", costs.trigger_hardware);
   table.read_tables("machines", [&](TableReader& entry) {
     read_machine_group(entry, costs.machines.emplace_back());
+  });
+  table.read_tables("slowdowns", [&](TableReader& entry) {
+    read_slowdown(entry, costs.slowdowns.emplace_back());
   });
 }
 

@@ -25,6 +25,14 @@ struct MachineGroup {
   Duration stall_time = 2ms;  ///< The mean of one stall, which is exponential.
 };
 
+/// [[slowdowns]]: the threads of `nodes` run at `speed` times their own, for a part of the run.
+struct Slowdown {
+  std::vector<NodeSelector> nodes;
+  double speed = 1;
+  Duration at{};
+  Duration length{};  ///< The key is `for`.
+};
+
 /// Member names are the keys of a model file. A node outside `machines` has a core for each thread,
 /// and each selection slot has another.
 struct CostModel {
@@ -52,6 +60,7 @@ struct CostModel {
   /// Poisson triggers at `trigger.rate` come from hardware, not from the generator.
   bool trigger_hardware = false;
   std::vector<MachineGroup> machines;
+  std::vector<Slowdown> slowdowns;
 
   Duration get_message_time(Role role) const {
     return role == Role::kManager ? manager_message_time : message_time;

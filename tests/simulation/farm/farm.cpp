@@ -155,6 +155,8 @@ void Farm::observe_commit(const LogWrite& write) {
       trigger_totals_.extend(block->interval);
     } else if (const auto* change = std::get_if<RunStateChange>(&record)) {
       has_stopped_ = change->state == RunState::kStopped;
+    } else if (const auto* source_change = std::get_if<SourceChange>(&record)) {
+      source_down_count_ += source_change->kind == SourceChange::kDown ? 1 : 0;
     }
   }
 }
@@ -199,7 +201,7 @@ ordered_json Farm::take_run() {
   message_counts_ = {};
   start_busy_times_ = list_busy_times();
   max_batch_times_ = {};
-  schedule_faults(*this);
+  schedule_faults(*this, options_.costs.slowdowns);
   const Duration duration = config_.scenario.run_duration;
   const double max_late_count =
       2 * kMaxLateFraction * get_sustained_rate(config_.scenario.generator) * to_seconds(duration);
@@ -218,6 +220,7 @@ ordered_json Farm::take_run() {
                       {"has_stopped", has_stopped_},
                       {"failovers", failovers_.size()},
                       {"failover_times", failovers_},
+                      {"sources_declared_down", source_down_count_},
                       {"vetoed", trigger_totals_.vetoed_count}};
   const Duration dead_time = sum_dead_times(trigger_totals_.dead_times);
   report["dead_time_by_cause"] = group_dead_times(trigger_totals_.dead_times, format_busy_cause);

@@ -74,6 +74,7 @@ class Farm {
   uint64_t assignment_count_ = 0;
   uint64_t assigned_event_count_ = 0;
   uint64_t late_count_ = 0;
+  uint64_t source_down_count_ = 0;
   uint64_t ledger_bytes_ = 0;
   TriggerInterval trigger_totals_;  // Of the committed luminosity blocks.
   bool has_stopped_ = false;

@@ -125,6 +125,21 @@ struct LatencySamples {
   }
 };
 
+/// Returns the highest number of events that had fired and had no outcome.
+int64_t count_max_undecided(const EventTimeline& timeline) {
+  std::vector<int64_t> changes;  // By millisecond of the run.
+  for (const EventTimes& event : timeline.get_events()) {
+    if (event.commit_time == 0ns) continue;
+    const Duration commit_time =
+        std::max(event.commit_time - timeline.run_origin, event.trigger_time);
+    changes.resize(std::max<size_t>(changes.size(), commit_time / 1ms + 1));
+    ++changes[event.trigger_time / 1ms];
+    --changes[commit_time / 1ms];
+  }
+  std::partial_sum(changes.begin(), changes.end(), changes.begin());
+  return changes.empty() ? 0 : std::ranges::max(changes);
+}
+
 }  // namespace
 
 ordered_json summarize_latencies(const EventTimeline& timeline, Duration duration) {
@@ -137,6 +152,7 @@ ordered_json summarize_latencies(const EventTimeline& timeline, Duration duratio
       {"decided_hz",
        static_cast<double>(samples.steady_commit_count) / to_seconds(duration * 2 / 3)},
       {"decided_by_second", samples.commit_counts},
+      {"max_undecided", count_max_undecided(timeline)},
       {"accepted", samples.accepted.size()},
       {"incomplete", samples.incomplete_count},
       {"reassigned", samples.reassigned_count},

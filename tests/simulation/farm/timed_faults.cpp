@@ -107,9 +107,24 @@ void begin_fault(Farm& farm, const FaultConfig& fault) {
   }
 }
 
+void begin_slowdown(Farm& farm, const Slowdown& slowdown) {
+  for (const NodeSelector& selector : slowdown.nodes) {
+    for (const NodeId node : find_targets(farm, selector)) {
+      Process& process = farm.get_process(node);
+      process.multiply_speed(slowdown.speed);
+      farm.get_simulator().schedule(
+          slowdown.length, [&process, &slowdown] { process.multiply_speed(1 / slowdown.speed); });
+    }
+  }
+}
+
 }  // namespace
 
-void schedule_faults(Farm& farm) {
+void schedule_faults(Farm& farm, std::span<const Slowdown> slowdowns) {
+  for (const Slowdown& slowdown : slowdowns) {
+    farm.get_simulator().schedule(slowdown.at,
+                                  [&farm, &slowdown] { begin_slowdown(farm, slowdown); });
+  }
   for (const FaultConfig& fault : expand_faults(farm.get_config(), 1)) {
     if (!has_model(fault)) {
       throw InputError(fmt::format("the simulator has no model of action=\"{}\" on target=\"{}\"",
