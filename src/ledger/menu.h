@@ -82,7 +82,21 @@ struct Menu {
   std::string version;
   std::vector<MenuPath> paths;  ///< All of the plug-in's, by index.
   std::vector<MenuStream> streams;
-  TALVIK_FIELDS(code, name, version, paths, streams)
+  /// The canonical path of `code.library` when the menu was made, or empty if it is the same.
+  std::string library_target;
+
+  /// A path has no zero byte, so `library_target` is encoded after one in `code.library`.
+  void visit_fields(auto&& write) const {
+    write(library_target.empty() ? code.library : code.library + '\0' + library_target, code.digest,
+          code.parameters, name, version, paths, streams);
+  }
+  bool visit_fields(auto&& read) {
+    if (!read(code, name, version, paths, streams)) return false;
+    const size_t size = std::min(code.library.find('\0'), code.library.size());
+    library_target = code.library.substr(std::min(size + 1, code.library.size()));
+    code.library.resize(size);
+    return true;
+  }
 };
 
 struct MenuOrigin {

@@ -9,6 +9,19 @@ namespace {
 
 using testing::ElementsAre;
 
+TEST(Menu, encode_library_target_only_if_set) {
+  Menu menu{.code = {.library = "current/a.so", .parameters = "{}"}, .name = "physics"};
+  const Bytes code = encode(menu.code);
+  EXPECT_TRUE(std::ranges::equal(code, ByteView(encode(menu)).first(code.size())));
+  for (const std::string target : {"", "v1/a.so"}) {
+    menu.library_target = target;
+    const Menu decoded = decode<Menu>(encode(menu)).value();
+    EXPECT_EQ(encode(decoded.code), code);
+    EXPECT_EQ(decoded.library_target, target);
+    EXPECT_EQ(decoded.name, "physics");
+  }
+}
+
 TEST(Prescales, keep_each_path_independently_with_its_fraction) {
   constexpr int kEventCount = 100'000;
   const std::vector<double> prescales{1, 10, 0, 1.25, 2.5};
