@@ -103,29 +103,35 @@ struct KeptEvent {
   uint32_t record_size = 0;  ///< With kEventReduced: its StoredEventHeader::size.
   /// Only in a KeptEvents: the filter that has selected it, unless that is the batch's.
   std::optional<uint16_t> filter;
+  /// Of a whole event: the bytes of its stored fragments and products. 0 if it is not recorded.
+  uint32_t whole_size = 0;
 
   PathList get_paths() const { return join_paths(paths, high_paths); }
   bool is_reduced() const { return (flags & kEventReduced) != 0; }
 
-  /// In the encoded flags only: `high_paths` is not empty, and `filter` is set.
+  /// In the encoded flags only: `high_paths` is not empty, `filter` is set, `whole_size` is not 0.
   static constexpr uint16_t kHasHighPaths = 0x8000;
   static constexpr uint16_t kHasFilter = 0x4000;
+  static constexpr uint16_t kHasWholeSize = 0x2000;
   void visit_fields(auto&& write) const {
-    const int present = (high_paths.empty() ? 0 : kHasHighPaths) | (filter ? kHasFilter : 0);
+    const int present = (high_paths.empty() ? 0 : kHasHighPaths) | (filter ? kHasFilter : 0) |
+                        (whole_size > 0 ? kHasWholeSize : 0);
     write(index, static_cast<uint16_t>(flags | present), paths);
     if (!high_paths.empty()) write(high_paths);
     if (is_reduced()) write(record_size);
     if (filter) write(*filter);
+    if (whole_size > 0) write(whole_size);
   }
   bool visit_fields(auto&& read) {
     uint16_t all_flags = 0;
     if (!read(index, all_flags, paths)) return false;
-    flags = all_flags & ~(kHasHighPaths | kHasFilter);
+    flags = all_flags & ~(kHasHighPaths | kHasFilter | kHasWholeSize);
     return ((all_flags & kHasHighPaths) == 0 ||
             (read(high_paths) && !high_paths.empty() &&
              is_valid_path_list(high_paths, kMaskPathCount, kMaxPathCount))) &&
            (!is_reduced() || read(record_size)) &&
-           ((all_flags & kHasFilter) == 0 || read(filter.emplace()));
+           ((all_flags & kHasFilter) == 0 || read(filter.emplace())) &&
+           ((all_flags & kHasWholeSize) == 0 || (read(whole_size) && whole_size > 0));
   }
 };
 

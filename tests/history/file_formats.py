@@ -175,9 +175,10 @@ class Decoder:
                     "zstd_level": self.read_value("B") if flags & 8 else 0}
         if schema is KEPT_EVENT:
             event = self.read_value(dict(schema))
-            return {**event, "flags": event["flags"] & ~0x4000,
+            return {**event, "flags": event["flags"] & ~0x6000,
                     **self.read_value({"record_size": "I"} if event["flags"] & 4 else {}),
-                    **self.read_value({"filter": "H"} if event["flags"] & 0x4000 else {})}
+                    **self.read_value({"filter": "H"} if event["flags"] & 0x4000 else {}),
+                    **self.read_value({"whole_size": "I"} if event["flags"] & 0x2000 else {})}
         if schema is BLOCK_COUNTS:
             block = self.read_value(dict(schema))
             has_records, block["rejected"] = divmod(block["rejected"], 2**63)

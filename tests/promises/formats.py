@@ -169,7 +169,9 @@ def decode_kept_event(decoder, filters):
         decoder.read_values("I")
     if flags & 0x4000:
         filters[index] = decoder.read_values("H")[0]
-    return index, (flags & 0x3FFF, paths)
+    if flags & 0x2000:
+        decoder.read_values("I")
+    return index, (flags & 0x1FFF, paths)
 
 
 def decode_rejected_ranges(decoder, record):

@@ -126,6 +126,16 @@ TEST(MenuState, merge_decided_changes_and_inherit_unstarted_ones) {
   EXPECT_THAT(RunMenu{state.get_latest_menu()}.get_prescales(0), ElementsAre(5, 7));
 }
 
+TEST(KeptEvent, encode_whole_size_only_if_it_is_recorded) {
+  KeptEvent event{3, kEventSelectionError, 0b101};
+  const size_t plain_size = encode(event).size();
+  event.whole_size = 1000;
+  EXPECT_EQ(encode(event).size(), plain_size + sizeof event.whole_size);
+  const KeptEvent decoded = decode<KeptEvent>(encode(event)).value();
+  EXPECT_EQ(decoded.whole_size, 1000);
+  EXPECT_EQ(decoded.flags, kEventSelectionError);
+}
+
 TEST(KeptEvent, encode_high_paths_only_if_it_has_them) {
   KeptEvent event{3, kEventSelectionError, 0b101};
   EXPECT_EQ(encode(event).size(), 14);
