@@ -41,10 +41,23 @@ class Browser:
         except AssertionError as error:
             raise AssertionError(f"{selector} shows {self.find(selector).text!r}") from error
 
+    def click_button(self, selector):
+        """Waits until the button is enabled and uncovered, and clicks it once.
+
+        One script does both, because the console disables its buttons while its status is stale.
+        """
+        wait_until(lambda: self.driver.execute_script("""
+            const button = document.querySelector(arguments[0] + ":enabled");
+            if (!button) return false;
+            button.scrollIntoView({block: "nearest"});
+            const {x, y, width, height} = button.getBoundingClientRect();
+            if (document.elementFromPoint(x + width / 2, y + height / 2) !== button) return false;
+            button.focus();
+            button.click();
+            return true;""", selector))
+
     def open_dialog(self, name):
-        selector = f"button[data-command={name}]:enabled"
-        self.wait_for_element(selector)
-        self.find(selector).click()
+        self.click_button(f"button[data-command={name}]")
         self.wait_for_element("dialog[open]")
 
     def confirm_dialog(self, **fields):
@@ -53,7 +66,7 @@ class Browser:
             field = self.find("#" + name.replace("_", "-"))
             field.clear()
             field.send_keys(text)
-        self.find("#command-confirm").click()
+        self.click_button("#command-confirm")
         wait_until(lambda: "sending" not in self.find("#command-result").text)
         return self.find("#command-result").text
 
