@@ -81,6 +81,22 @@ TEST_P(BlameRace, NameNoFilterThatHasOnlyJustGotTheOldestEvent) {
   finish_test();
 }
 
+TEST_P(BlameRace, NameBuffersThatFillOnlyBriefly) {
+  start_cluster({"cluster.readouts=4", "trigger.rate=1kHz", "readout.buffer_size=3kB"});
+  const auto sum_dead_time = [&](BusyCause::Reason reason) {
+    Duration total{};
+    for (const DeadTime& part : get_status().dead_times)
+      total += part.cause.reason == reason ? part.duration : 0ns;
+    return total;
+  };
+  simulator.run_for(300ms);  // The manager has measured nothing of a run that has just begun.
+  const Duration initial_time = sum_dead_time(BusyCause::kUnknown);
+  simulator.run_for(10s);
+  EXPECT_GT(sum_dead_time(BusyCause::kReadoutBuffer), 100ms);
+  EXPECT_EQ(sum_dead_time(BusyCause::kUnknown), initial_time);
+  finish_test();
+}
+
 TEST_P(BlameRace, KeepPullTotalsWhenFiltersRestart) {
   prepare_cluster();
   simulator.run_for(5s);

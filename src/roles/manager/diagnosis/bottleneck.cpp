@@ -107,8 +107,7 @@ void BottleneckMonitor::take_measurements(Duration interval, Time now) {
     filters_ =
         surveyor_.survey_filters(inputs_.scheduler.get_filters(), readouts_.required_count, now);
   }
-  if (inputs_.trigger.status.busy_cause || readouts_.max_credit_utilization > kSaturation)
-    credit_shortage_end_time_ = now + kMaxRecoveryTime;
+  if (inputs_.trigger.status.busy_cause) credit_shortage_end_time_ = now + kMaxRecoveryTime;
   silent_sources_.clear();
   std::ranges::set_intersection(previous_sources, readouts_.silent_sources,
                                 std::back_inserter(silent_sources_));
@@ -348,7 +347,10 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
     return std::nullopt;
   // No event waits in a queue, so the buffers hold less than the events in normal processing.
   const double oldest_seconds = to_seconds(inputs_.clock.get_event_age(ledger_.decided_below, now));
-  if (oldest_seconds > 2 * (selection_seconds + kQueueSeconds) || now >= credit_shortage_end_time_)
+  const double normal_seconds = 2 * (selection_seconds + kQueueSeconds);
+  // A brief shortage ends before it is measured, so the trigger must have its cause in advance.
+  const bool can_fill = readouts_.buffer_share_per_second * normal_seconds > 1;
+  if (oldest_seconds > normal_seconds || (!can_fill && now >= credit_shortage_end_time_))
     return std::nullopt;
   return BusyCause{BusyCause::kReadoutBuffer,
                    readouts_.buffer_share_per_event.find_outlier(kQueueOutlierFactor)};
@@ -418,16 +420,19 @@ uint16_t BottleneckMonitor::find_slow_storage_node() const {
 }
 
 BusyCause BottleneckMonitor::find_stall_cause() const {
-  BusyCause default_cause = bottleneck_;
+  const bool has_room = bottleneck_.reason == BusyCause::kReadoutBuffer &&
+                        measurement_time_ >= credit_shortage_end_time_;
+  const BusyCause bottleneck = has_room ? BusyCause{} : bottleneck_;
+  BusyCause default_cause = bottleneck;
   // A generator announces its lost triggers only when every unmasked readout has answered.
-  if (bottleneck_ == BusyCause::kUnknown || bottleneck_.reason == BusyCause::kReadoutBuffer) {
+  if (bottleneck == BusyCause::kUnknown || bottleneck.reason == BusyCause::kReadoutBuffer) {
     for (const SourceFailure& failure : ledger_.source_failures) {
       if (failure.response == SourceFailure::kHold && ledger_.is_down(failure.source))
         default_cause = {BusyCause::kReadout, failure.source};
     }
   }
   const std::optional<EventHolder> holder = inputs_.scheduler.find_oldest_holder();
-  if (!holder || bottleneck_.get_node() || measurement_time_ < outage_.recovery_end_time)
+  if (!holder || bottleneck.get_node() || measurement_time_ < outage_.recovery_end_time)
     return default_cause;
   const FilterState& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
   if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};

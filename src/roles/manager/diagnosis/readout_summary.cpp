@@ -41,8 +41,13 @@ ReadoutSummary survey_readouts(const SourceMonitor& sources, const LedgerState& 
     survey.buffer_share_per_event.add_value(
         source, 1 / std::max(count_undecided(status.capacity_end), 1.0));
   }
-  survey.max_credit_utilization =
-      count_undecided(clock.get_fired_end()) * survey.buffer_share_per_event.get_value();
+  const TriggerInterval& totals = trigger.totals;
+  const Duration active_time = totals.end_time - totals.start_time - totals.paused_time;
+  if (active_time > 0ns) {
+    const uint64_t offered_count = totals.end_event - totals.first_event + totals.vetoed_count;
+    survey.buffer_share_per_second = static_cast<double>(offered_count) / to_seconds(active_time) *
+                                     survey.buffer_share_per_event.get_value();
+  }
   return survey;
 }
 

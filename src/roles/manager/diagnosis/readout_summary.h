@@ -36,7 +36,8 @@ struct ReadoutSummary {
   PeakFinder lag_seconds;
   /// The inverse of the number of undecided events for which a readout has room.
   PeakFinder buffer_share_per_event;
-  double max_credit_utilization = 0;
+  /// The share of the smallest buffer that the run's mean offered rate fills in one second.
+  double buffer_share_per_second = 0;
 };
 
 /// The age of the oldest event for which `source` has room, but no fragment.
