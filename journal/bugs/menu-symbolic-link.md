@@ -10,6 +10,6 @@
   link. The plug-ins of sources and of the trigger still resolve their links.
 - **Test.** `keep_symbolic_links_in_a_relative_selection_plugin` and `follow_link_whose_target_version_6_has_recorded`.
 - **Cost.** `$ORIGIN` of a linked file is now the link's directory, as it already was for an absolute path.
-- **A regression, still open.** A tester (model) then showed that a run records the link and not its target. After the link is switched, `replay` of that run needs `--plugin`, and a filter without a cached copy
+- **A regression.** A tester (model) then showed that a run records the link and not its target. After the link is switched, `replay` of that run needs `--plugin`, and a filter without a cached copy
   cannot join the open run. Both fail with an error that names the checksums, as they always did for an absolute path through a link. The fix stays, because the old bug gave wrong verdicts silently.
-  The next step is a menu that records the target beside the declared path.
+  The menu [now records the target](menu-switched-link.md) beside the declared path.

@@ -32,7 +32,7 @@ The simulator's `wrong verdict` check expected the verdict of the committing fil
 
 **Cost.** A kept event takes 2 bytes more on the manager's link, and 2 for each path. The manager holds about 150 bytes for it until the commit. Rejections cost one more test of a flag.
 
-## A regression, still open
+## A regression
 
 A tester (model) showed that a selection which adds a product only when its random path fires now leaves records without that product, and unflagged: 453 of 702 after one storage outage.
-The fix stays, because the old code rejected those same events, and so also had wrong counts. The next step is to store an event whole and flagged if its second call does not fire the kept paths of a reduced stream.
+Such an event is [now stored whole and flagged](kept-verdict-lacks-product.md).

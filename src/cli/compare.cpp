@@ -20,6 +20,21 @@ ComparedRun open_compared_run(const RunOptions& options) {
           options.data.is_transferred() ? options.data.directory : std::filesystem::path()};
 }
 
+/// Each cluster has its own run numbers. `is_named` means that the user has given the directory.
+void check_original(const ComparedRun& run, const ComparedRun& original, bool is_named) {
+  if (!is_playback_of(run, original)) {
+    throw InputError(fmt::format(
+        "run={} is a playback of another cluster's run={}; give the directory of that with "
+        "--reference-data",
+        run.index.start.run, original.index.start.run));
+  }
+  if (is_named || (run.playback && run.playback->run_unix_time_ns)) return;
+  throw InputError(fmt::format(
+      "run={} has no playback.run_unix_time_ns that identifies its original; give --reference or "
+      "--reference-data",
+      run.index.start.run));
+}
+
 int print_comparison(const CompareOptions& options) {
   const ComparedRun run = open_compared_run(options.run);
   RunOptions reference{options.run.data, options.reference};
@@ -29,7 +44,9 @@ int print_comparison(const CompareOptions& options) {
         fmt::format("--reference is required, because run={} is no playback", run.index.start.run));
   }
   if (!options.reference_directory.empty()) reference.data = {options.reference_directory};
-  const nlohmann::json comparison = compare_runs(run, open_compared_run(reference));
+  const ComparedRun reference_run = open_compared_run(reference);
+  if (!options.reference) check_original(run, reference_run, !options.reference_directory.empty());
+  const nlohmann::json comparison = compare_runs(run, reference_run);
   fmt::print("{}",
              options.is_json
                  ? comparison.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"

@@ -141,6 +141,16 @@ void apply_record(LedgerSummary& summary, const LedgerIdentity& identity) {
 
 void apply_record(LedgerSummary& /*summary*/, const auto& /*record*/) {}
 
+/// Returns `std::nullopt` unless the encoded `entry` has a supported version.
+std::optional<LedgerPosition> read_predecessor(ByteView entry) {
+  Decoder decoder(entry);
+  uint16_t version = 0;
+  LedgerPosition previous;
+  if (decoder.read(version) && is_known_ledger_version(version) && decoder.read(previous))
+    return previous;
+  return std::nullopt;
+}
+
 /// Advances `input` past the summary.
 std::optional<LedgerSummary> read_summary(ByteView& input) {
   const std::optional<ByteView> body = read_record(input, kLedgerSummaryFormat);
@@ -260,12 +270,22 @@ std::optional<LedgerFile> parse_ledger_file(ByteView input, uint64_t file_index)
   return file;
 }
 
+uint64_t find_last_intact_entry(ByteView input, uint64_t file_index) {
+  uint64_t sequence = 0;
+  while (input.size() > kRecordHeaderSize) {
+    const std::optional<ByteView> body = read_record(input, kLedgerEntryFormat);
+    if (!body) {
+      input = input.subspan(1);
+    } else if (const std::optional<LedgerPosition> previous = read_predecessor(*body);
+               previous && previous->sequence / kLedgerFileEntries == file_index) {
+      sequence = std::max(sequence, previous->sequence + 1);
+    }
+  }
+  return sequence;
+}
+
 bool is_successor(LedgerPosition position, ByteView entry) {
-  Decoder decoder(entry);
-  uint16_t version = 0;
-  LedgerPosition previous;
-  return decoder.read(version) && is_known_ledger_version(version) && decoder.read(previous) &&
-         previous == position;
+  return read_predecessor(entry) == position;
 }
 
 }  // namespace talvik

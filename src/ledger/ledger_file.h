@@ -106,6 +106,9 @@ void append_ledger_summary(Bytes& output, const LedgerSummary& summary);
 /// Returns the entries up to the first that has a bad checksum or does not continue the hash
 /// chain, or `std::nullopt` if the summary is damaged or is not that of file `file_index`.
 [[nodiscard]] std::optional<LedgerFile> parse_ledger_file(ByteView input, uint64_t file_index);
+/// Returns the sequence number of the last intact entry of file `file_index` in `input`, which may
+/// be any damaged part of that file, or 0 if it has none.
+uint64_t find_last_intact_entry(ByteView input, uint64_t file_index);
 /// True if the encoded `entry` has a supported version and names `position` as its predecessor.
 bool is_successor(LedgerPosition position, ByteView entry);
 

@@ -159,6 +159,18 @@ LuminosityBlockVetoes TriggerDetails::get_block_vetoes(uint32_t luminosity_block
   return is_found ? *found : LuminosityBlockVetoes{luminosity_block};
 }
 
+TriggerInterval RunIndex::sum_intervals() const {
+  const std::vector<TriggerProgress> pending = pending_blocks.list_blocks();
+  const CounterCorrections& latest = pending_blocks.open.corrections;
+  TriggerInterval totals =
+      pending.empty()
+          ? create_start_interval(trigger_details.start_delay, trigger_details.start_paused_time)
+          : create_start_interval(latest.start_delay, latest.start_paused_time);
+  for (const LuminositySummary& block : luminosity_blocks) totals.extend(block.interval);
+  for (const TriggerProgress& block : pending) totals.extend(block.interval);
+  return totals;
+}
+
 LuminosityBlockQuality RunIndex::get_block_quality(size_t index) const {
   if (index < block_qualities.size()) return block_qualities[index];
   const TriggerInterval& block = luminosity_blocks.at(index).interval;
@@ -333,6 +345,7 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   if (run == nullptr) return;
   LuminositySummary& summary = run->luminosity_blocks.emplace_back();
   summary.interval = block.interval;
+  run->pending_blocks.release_below(block.interval.luminosity_block + 1);
   summary.path_counts = pack_path_counts(unclosed_path_counts_[block.interval.luminosity_block]);
   unclosed_path_counts_.erase(block.interval.luminosity_block);
   summary.accepted = close_intervals(unclosed_accepted_, block.interval);
@@ -370,6 +383,7 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
   if (run == nullptr) return;
   const uint32_t block = progress.interval.luminosity_block;
   unclosed_uncertainties_[block] = progress.uncertainty;
+  run->pending_blocks.add_progress(progress);
   TriggerDetails& details = run->trigger_details;
   // Blocks have progress in order, which bounds `block` in any valid ledger.
   if (progress.checksum != 0 &&

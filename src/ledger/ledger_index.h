@@ -133,6 +133,7 @@ struct RunIndex {
   std::vector<size_t> action_positions;
   /// It comes from a run summary before version 3, although needs_replaced_outages(). Not encoded.
   bool lacks_replaced_outages = false;
+  PendingLuminosityBlocks pending_blocks;  ///< Not encoded, because a stopped run has none.
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
   LuminosityBlockPrune pruned_blocks;
   bool retired = false;
@@ -141,6 +142,8 @@ struct RunIndex {
                 luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus,
                 block_qualities, masked_rejected_count, trigger_details)
 
+  /// Returns the committed time of the whole run, with that of `pending_blocks`.
+  TriggerInterval sum_intervals() const;
   /// Without `block_qualities`, the result has no selection errors, because they are not known.
   LuminosityBlockQuality get_block_quality(size_t index) const;
   /// Returns them as of the entry that closed block `index`, or as of now if it is not closed.

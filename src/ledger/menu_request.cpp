@@ -57,9 +57,12 @@ std::string_view take_path_name(std::string_view& text,
 uint64_t SelectionDescription::compute_id() const { return compute_crc64(encode(*this)); }
 
 uint64_t MenuRequest::compute_settings_hash() const {
-  MenuRequest settings = *this;
-  settings.code.digest = {};
-  return compute_crc64(encode(settings));
+  Bytes settings = encode(SelectionCode{code.library, {}, code.parameters});
+  Encoder encoder(settings);
+  encoder.write(paths);
+  encoder.write(streams);
+  encoder.write(files);
+  return compute_crc64(settings);
 }
 
 std::string format_selection_hash(uint64_t settings_hash) {
@@ -73,7 +76,8 @@ SelectionDescription describe_selection(const Menu& menu) {
 }
 
 MenuRequest create_menu_request(const Menu& menu) {
-  MenuRequest request{menu.code, {}, menu.streams, list_selection_files(menu.version)};
+  MenuRequest request{
+      menu.code, {}, menu.streams, list_selection_files(menu.version), menu.library_target};
   for (const MenuPath& path : menu.paths) {
     if (!path.streams.empty())
       request.paths.push_back({.name = path.name, .streams = path.streams});
@@ -122,7 +126,8 @@ std::optional<std::string> check_menu_size(size_t size) {
 }
 
 Menu resolve_menu(const MenuRequest& request, const SelectionDescription& selection) {
-  Menu menu{request.code, selection.name, selection.version, {}, request.streams};
+  Menu menu{request.code, selection.name,  selection.version,
+            {},           request.streams, request.library_target};
   for (const std::string& name : selection.path_names) menu.paths.push_back({name});
   auto path = request.paths.begin();
   for (const uint16_t index : find_paths(selection, request.paths)) menu.paths[index] = *path++;

@@ -24,9 +24,10 @@ struct MenuRequest {
   std::vector<MenuPath> paths;  ///< Any of the plug-in's, in any order.
   std::vector<MenuStream> streams;
   std::vector<std::string> files;  ///< See SelectionConfig.
-  TALVIK_FIELDS(code, paths, streams, files)
+  std::string library_target;      ///< See Menu.
+  TALVIK_FIELDS(code, paths, streams, files, library_target)
 
-  /// Covers the paths of the library and of `files`, but not their contents.
+  /// Covers the paths of the library and of `files`, but not their contents or targets.
   uint64_t compute_settings_hash() const;
 };
 

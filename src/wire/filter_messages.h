@@ -97,7 +97,8 @@ struct ReportEnd {
 struct KeptVerdict {
   uint16_t index = 0;    ///< In the block.
   PathList fired_paths;  ///< Before prescales. Empty if it is unselected, or the selection failed.
-  TALVIK_FIELDS(index, fired_paths)
+  uint32_t products_checksum = 0;  ///< The CRC32C of the products that came with `fired_paths`.
+  TALVIK_FIELDS(index, fired_paths, products_checksum)
 };
 
 /// Manager to filter.

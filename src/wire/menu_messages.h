@@ -16,7 +16,8 @@ struct RequestedSelection {
   std::vector<std::string> files;  ///< See SelectionConfig.
   /// It is not in the ledger yet, so the filter needs the file itself and not an earlier copy.
   bool is_candidate = false;
-  TALVIK_FIELDS(code, generation, description_id, files, is_candidate)
+  std::string library_target;  ///< See Menu.
+  TALVIK_FIELDS(code, generation, description_id, files, is_candidate, library_target)
 
   uint64_t compute_id() const { return code.compute_id(generation); }
 };

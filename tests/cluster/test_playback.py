@@ -4,6 +4,7 @@ import json
 import shutil
 import tomllib
 
+import numpy as np
 import pytest
 
 from run_support import talvik
@@ -13,6 +14,17 @@ from transfer_support import read_report
 BUILTIN = {"selection.accept_fraction": 1}
 # The first block is not played, so that no block of a playback has its own number.
 FIRST_BLOCK = 1
+SIZE_SCRIPT = """
+class Selection:
+    paths = ["large", "small"]
+
+    def __init__(self, context):
+        pass
+
+    def select_event(self, event, output):
+        size = sum(fragment.size for fragment in event.fragments)
+        output.fire_path("large" if size > 1000 else "small")
+"""
 
 
 def record_sample(cluster, settings):
@@ -25,6 +37,16 @@ def record_sample(cluster, settings):
     assert result.stdout == (cluster.directory / "sample/playback.toml").read_text()
     return {f"playback.{key}": value
             for key, value in tomllib.loads(result.stdout)["playback"].items()}
+
+
+def count_block_events(run):
+    blocks = run.load_luminosity_blocks()
+    return (blocks["end_event"] - blocks["first_event"]).astype(int)
+
+
+def parse_blocks(playback):
+    ranges = [text.split("-") for text in playback["playback.blocks"].split(",")]
+    return [block for bounds in ranges for block in range(int(bounds[0]), int(bounds[-1]) + 1)]
 
 
 def join_payloads(event):
@@ -79,18 +101,25 @@ def test_compare_each_path_with_the_original_run(cluster):
     comparison = read_report(cluster, "compare", cluster.data_directory, "--run", 2)
     rate = comparison["input_rate_hz"]
     assert rate == pytest.approx(500, rel=0.3)
-    for side, number in (("run", 2), ("reference", 1)):
-        run = talvik.Run(cluster.data_directory, number)
-        blocks = run.load_luminosity_blocks()
-        first_event = blocks["first_event"][FIRST_BLOCK] if number == 1 else 0
-        event_count = int(blocks["end_event"][-1] - first_event)
-        events = list(run.read_events(first_event=first_event))
-        size = sum(32 + fragment.size for event in events for fragment in event.fragments)
+    original_counts = count_block_events(talvik.Run(cluster.data_directory, 1))
+    blocks = parse_blocks(playback)
+    playback_counts = count_block_events(talvik.Run(cluster.data_directory, 2))
+    origins = np.array(blocks)[np.arange(len(playback_counts)) % len(blocks)]
+    played_counts = np.bincount(origins, playback_counts, len(original_counts))
+    is_played = played_counts >= np.clip(original_counts, 1, playback_counts.max() / 2)
+    played_weights = is_played * original_counts / np.maximum(played_counts, 1)
+    for side, number, counts, weights in (("run", 2, playback_counts, played_weights[origins]),
+                                          ("reference", 1, original_counts, is_played)):
+        events = list(talvik.Run(cluster.data_directory, number))
+        event_count = counts @ weights
+        kept_count = sum(weights[event.luminosity_block] for event in events)
+        size = sum(weights[event.luminosity_block] * (32 + fragment.size)
+                   for event in events for fragment in event.fragments)
         path = comparison[side]["paths"]["tenth"]
-        assert comparison[side]["selected_events"] == event_count
+        assert comparison[side]["selected_events"] == counts @ (weights > 0)
         assert path["fired_hz"] == pytest.approx(rate / 10, rel=0.05)
         assert path["kept_hz"] == path["unique_hz"] == comparison[side]["total"]["kept_hz"]
-        assert path["kept_hz"] == pytest.approx(rate * len(events) / event_count)
+        assert path["kept_hz"] == pytest.approx(rate * kept_count / event_count)
         assert path["bytes_per_s"] == pytest.approx(rate * size / event_count, rel=0.01)
         assert path["cpu_ms_per_event"] == pytest.approx(2)
         assert comparison[side]["paths"]["never"]["kept_hz"] == 0
@@ -108,6 +137,52 @@ def test_compare_each_path_with_the_original_run(cluster):
     assert "tenth" in text and "2 (2)" in text
     refused = cluster.call("compare", cluster.data_directory, "--run", 1, check=False)
     assert refused.returncode == 2 and "--reference is required" in refused.stderr
+
+
+def create_size_settings(cluster):
+    path = cluster.directory / "selection.py"
+    path.write_text(SIZE_SCRIPT)
+    return {"selection.plugin": path, "selection.accept_fraction": None, "cluster.readouts": 2,
+            "trigger.arrivals": "periodic"}
+
+
+def test_give_the_data_rate_of_paths_that_select_by_size(cluster):
+    cluster.run({**create_size_settings(cluster), "trigger.rate": "5kHz",
+                 "manager.block_events": 50})
+    comparison = read_report(cluster, "compare", cluster.data_directory, "--run", 1,
+                             "--reference", 1)
+    events = list(talvik.Run(cluster.data_directory, 1))
+    for name, path in comparison["run"]["paths"].items():
+        sizes = [sum(32 + fragment.size for fragment in event.fragments)
+                 for event in events if name in event.paths]
+        assert path["bytes_per_s"] / path["kept_hz"] == pytest.approx(np.mean(sizes), rel=0.02)
+
+
+def test_weight_a_short_block_by_its_events(cluster):
+    settings = create_size_settings(cluster)
+    # The last block has one event, so it is unlike the others in any case.
+    playback = record_sample(cluster, {**settings, "trigger.rate": "500Hz",
+                                       "trigger.duration": "601ms"})
+    cluster.run({**settings, **playback, "trigger.rate": "2kHz", "trigger.duration": "600ms",
+                 "trigger.luminosity_block": "200ms"})
+    comparison = read_report(cluster, "compare", cluster.data_directory, "--run", 2)
+    assert comparison["run"]["paths"]["large"]["fired_hz"] == pytest.approx(
+        comparison["reference"]["paths"]["large"]["fired_hz"], rel=0.05)
+
+
+def test_take_no_run_of_another_cluster_for_the_original(create_cluster):
+    detector, farm = create_cluster(), create_cluster()
+    playback = record_sample(detector, BUILTIN)
+    farm.run(BUILTIN)
+    farm.run(playback)
+    farm.run({**playback, "playback.run_unix_time_ns": None})
+    for run in (2, 3):
+        compare = ["compare", farm.data_directory, "--run", run]
+        refused = farm.call(*compare, check=False)
+        assert refused.returncode == 2 and "--reference-data" in refused.stderr
+        comparison = read_report(farm, *compare, "--reference-data", detector.data_directory)
+        assert comparison["reference"]["total"]["kept_hz"] == pytest.approx(
+            comparison["input_rate_hz"])
 
 
 def test_refuse_bad_sample(cluster):

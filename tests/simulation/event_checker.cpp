@@ -1,5 +1,6 @@
 #include "simulation/event_checker.h"
 
+#include "base/checksum.h"
 #include "format/raw_fragments.h"
 #include "plugin/trigger/schedule.h"
 
@@ -648,19 +649,21 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
 
   Verdict verdict =
       missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event, outcome.filter);
-  if (missing_sources == 0 && !verdict.error) {
-    verdict.fired_paths =
-        kept_verdicts_.find_assigned_paths(outcome, event).value_or(verdict.fired_paths);
-  }
+  const KeptVerdict* first = missing_sources == 0 && !verdict.error
+                                 ? kept_verdicts_.find_assigned_verdict(outcome, event)
+                                 : nullptr;
   std::erase_if(get_event(outcome.run, event).selections, [&](const auto& selection) {
     return missing_sources != 0 || selection.first != outcome.filter;
   });
   check_selected_type(outcome.run, event);
   const bool is_incomplete = (missing_sources | masked_sources) != 0;
-  const PathList paths = menus_.add_outcome(event, verdict.fired_paths);
+  const PathList paths =
+      menus_.add_outcome(event, first != nullptr ? first->fired_paths : verdict.fired_paths);
+  verdict.error |= first != nullptr && !std::ranges::includes(verdict.fired_paths, paths) &&
+                   compute_crc32c(verdict.products) != first->products_checksum;
   const bool is_kept = missing_sources != 0 || !paths.empty() || verdict.error;
   const bool is_reduced =
-      menus_.has_reduced_streams() && !paths.empty() && paths[0] != kPhysicsPath;
+      menus_.has_reduced_streams() && !verdict.error && !paths.empty() && paths[0] != kPhysicsPath;
   const int whole_flags =
       (is_incomplete ? kEventIncomplete : 0) | (verdict.error ? kEventSelectionError : 0);
   const int flags = is_reduced ? kEventReduced : whole_flags;

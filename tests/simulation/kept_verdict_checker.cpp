@@ -4,8 +4,10 @@ namespace talvik::simulation {
 
 void KeptVerdictChecker::observe_progress(const ProgressReport& report) {
   for (const AttemptProgress& progress : report.attempts) {
-    for (const KeptVerdict& kept : progress.storing)
-      reported_verdicts_.emplace(report.run, progress.events.first + kept.index, kept.fired_paths);
+    for (const KeptVerdict& kept : progress.storing) {
+      reported_verdicts_.emplace(report.run, progress.events.first + kept.index, kept.fired_paths,
+                                 kept.products_checksum);
+    }
   }
 }
 
@@ -13,10 +15,11 @@ void KeptVerdictChecker::check_assignment(const Assignment& assignment) {
   for (const KeptVerdict& kept : assignment.kept_verdicts) {
     const EventNumber event = assignment.events.first + kept.index;
     simulator_.require(!kept.fired_paths.empty() &&
-                           reported_verdicts_.contains({assignment.run, event, kept.fired_paths}),
+                           reported_verdicts_.contains(
+                               {assignment.run, event, kept.fired_paths, kept.products_checksum}),
                        "wrong verdict: run={} event={} is assigned with one that no filter gave",
                        assignment.run, event);
-    assigned_paths_[{assignment.attempt, event}] = kept.fired_paths;
+    assigned_verdicts_[{assignment.attempt, event}] = kept;
   }
 }
 
@@ -24,12 +27,12 @@ void KeptVerdictChecker::observe_batch(const OutcomeReport& report) {
   batch_attempts_[report.outcome.get_batch_key()] = report.attempt;
 }
 
-std::optional<PathList> KeptVerdictChecker::find_assigned_paths(const BlockOutcome& outcome,
-                                                                EventNumber event) const {
+const KeptVerdict* KeptVerdictChecker::find_assigned_verdict(const BlockOutcome& outcome,
+                                                             EventNumber event) const {
   const auto attempt = batch_attempts_.find(outcome.get_batch_key());
-  if (attempt == batch_attempts_.end()) return std::nullopt;
-  const auto paths = assigned_paths_.find({attempt->second, event});
-  return paths != assigned_paths_.end() ? std::optional(paths->second) : std::nullopt;
+  if (attempt == batch_attempts_.end()) return nullptr;
+  const auto verdict = assigned_verdicts_.find({attempt->second, event});
+  return verdict != assigned_verdicts_.end() ? &verdict->second : nullptr;
 }
 
 }  // namespace talvik::simulation

@@ -18,13 +18,13 @@ class KeptVerdictChecker {
   /// A filter must have reported each of its `kept_verdicts`.
   void check_assignment(const Assignment& assignment);
   void observe_batch(const OutcomeReport& report);
-  /// Returns the paths that the attempt which stored `outcome` was given for `event`, if any.
-  std::optional<PathList> find_assigned_paths(const BlockOutcome& outcome, EventNumber event) const;
+  /// Returns the verdict that the attempt which stored `outcome` was given for `event`, or null.
+  const KeptVerdict* find_assigned_verdict(const BlockOutcome& outcome, EventNumber event) const;
 
  private:
   Simulator& simulator_;
-  std::set<std::tuple<RunNumber, EventNumber, PathList>> reported_verdicts_;
-  std::map<std::pair<AttemptId, EventNumber>, PathList> assigned_paths_;
+  std::set<std::tuple<RunNumber, EventNumber, PathList, uint32_t>> reported_verdicts_;
+  std::map<std::pair<AttemptId, EventNumber>, KeptVerdict> assigned_verdicts_;
   std::map<BatchKey, AttemptId> batch_attempts_;
 };
 

@@ -63,6 +63,19 @@ TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfFilter) {
   expect_first_verdicts();
 }
 
+TEST_P(KeptVerdictRace, FlagEventWhoseSecondSelectionLacksItsProduct) {
+  run_outage([] {});
+  size_t flagged_count = 0;
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const KeptEvent& kept : outcome.kept) {
+      const bool is_flagged = (kept.flags & kEventSelectionError) != 0;
+      flagged_count += is_flagged ? 1 : 0;
+      EXPECT_FALSE(is_flagged && kept.get_paths().empty());
+    }
+  }
+  EXPECT_GT(flagged_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, KeptVerdictRace, testing::Range<uint64_t>(0, 4));
 
 }  // namespace

@@ -27,6 +27,7 @@ void read_playback(TableReader& table, Config& config) {
   table.read_value("sample", playback.sample, parse_sample);
   std::optional<RunNumber> run;
   table.read_integer("run", run, 1);
+  table.read_integer("run_unix_time_ns", playback.run_unix_time_ns);
   table.read_value("blocks", playback.blocks, parse_index_list);
   if (!is_present) return;
   playback.run = *run;

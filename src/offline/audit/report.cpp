@@ -119,6 +119,7 @@ std::vector<RunNumber> ReportBuilder::select_runs() {
     runs.push_back(number);
   }
   if (!numbers.empty()) return runs;
+  ledger_.check_end_is_intact();
   // No entry starts two runs, which bounds the loop for a damaged summary.
   const uint64_t last_run = std::min<uint64_t>(summary.run, summary.position.sequence);
   for (uint64_t run = options_.audit ? summary.retention.last_retired_run + 1ULL : 1;

@@ -36,7 +36,8 @@ bool can_play_event(const StoredEvent& event) {
 
 PreparedSample write_files(const RunReader& run, const SampleOptions& options) {
   const RunInfo& info = run.get_info();
-  PreparedSample sample{{{draw_system_random(), info.run}, fs::absolute(options.directory)}};
+  PreparedSample sample{
+      {{draw_system_random(), info.run}, fs::absolute(options.directory), info.unix_time_ns}};
   std::deque<SourceFile> files;
   for (SourceId source = 0; source < info.source_count; ++source) {
     append_playback_header(files.emplace_back(get_playback_path(options.directory, source)).buffer,
@@ -93,17 +94,18 @@ PreparedSample prepare_sample(const RunReader& run, const SampleOptions& options
   }
 }
 
-std::optional<Playback> find_playback(const std::string& plugins,
-                                      const std::string& configuration) {
+std::optional<PlaybackConfig> find_playback(const std::string& plugins,
+                                            const std::string& configuration) {
   if (!is_playback_run(plugins)) return std::nullopt;
   return parse_recorded_config(configuration, "the recorded configuration").playback;
 }
 
 std::string format_playback_table(const PlaybackConfig& playback) {
   return fmt::format(
-      "[playback]\ndirectory = {}\nsample = \"{:016x}\"\nrun = {}\nblocks = \"{}\"\n",
+      "[playback]\ndirectory = {}\nsample = \"{:016x}\"\nrun = {}\nrun_unix_time_ns = {}\nblocks = "
+      "\"{}\"\n",
       nlohmann::json(playback.directory.string()).dump(), playback.sample, playback.run,
-      format_index_list(playback.blocks));
+      playback.run_unix_time_ns.value_or(0), format_index_list(playback.blocks));
 }
 
 }  // namespace talvik

@@ -23,7 +23,8 @@ struct PreparedSample {
 PreparedSample prepare_sample(const RunReader& run, const SampleOptions& options);
 
 /// Returns the [playback] table of the run that has recorded these texts; see RunStart.
-std::optional<Playback> find_playback(const std::string& plugins, const std::string& configuration);
+std::optional<PlaybackConfig> find_playback(const std::string& plugins,
+                                            const std::string& configuration);
 
 /// Returns the [playback] table of a cluster file.
 std::string format_playback_table(const PlaybackConfig& playback);

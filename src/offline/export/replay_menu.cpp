@@ -9,6 +9,7 @@
 #include "config/syntax/toml_depth.h"
 #include "config/syntax/units.h"
 #include "ledger/selection_version.h"
+#include "plugin/selection/library_store.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/selection/sealed_library.h"
 
@@ -135,12 +136,15 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
   } else if (!filter_overrides(options.overrides, "selection=").empty() ||
              !filter_overrides(options.overrides, "selection.plugin").empty()) {
     code.library = changed.code.library;
-  } else if (code.digest != LibraryDigest{} &&
-             compute_library_digest(code.library) != code.digest) {
-    throw InputError(fmt::format(
-        "{} is no longer the library of run={}, which had sha256={}; name a library with --plugin",
-        code.library, run.run, format_digest(code.digest)));
   } else {
+    if (is_link_switched(code, menus_.menu.library_target))
+      code.library = menus_.menu.library_target;
+    if (code.digest != LibraryDigest{} && compute_library_digest(code.library) != code.digest) {
+      throw InputError(
+          fmt::format("{} is no longer the library of run={}, which had sha256={}; name a library "
+                      "with --plugin",
+                      code.library, run.run, format_digest(code.digest)));
+    }
     required_dependencies_ = parse_selection_version(menus_.menu.version).dependencies;
     requires_same_version_ = !was_builtin && parameters == json::parse(code.parameters);
   }

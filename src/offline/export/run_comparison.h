@@ -3,7 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "format/playback_file.h"
+#include "config/tables/playback_config.h"
 #include "offline/reader/ledger.h"
 
 namespace talvik {
@@ -15,11 +15,16 @@ struct ComparedRun {
   Ledger ledger;
   RunIndex index;
   std::filesystem::path transfer_directory;  ///< Empty unless `dataset` is its `records/`.
-  std::optional<Playback> playback;
+  std::optional<PlaybackConfig> playback;
 };
 
+/// True if `run` is a playback of `reference`. Without a `playback.run_unix_time_ns`, any run that
+/// has the original's number and is no playback passes.
+bool is_playback_of(const ComparedRun& run, const ComparedRun& reference);
+
 /// Scales both runs to the rate at which `reference` has selected events. If `run` is a playback of
-/// `reference`, only the played luminosity blocks of that count. Throws InputError for a run
+/// `reference`, only the played luminosity blocks of that count, each with the weight that it has
+/// there. Throws InputError for a run
 /// without a selected event in an ended block.
 nlohmann::json compare_runs(const ComparedRun& run, const ComparedRun& reference);
 

@@ -43,7 +43,8 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict,
       const uint64_t file_count = archive->count_ledger_files();
       std::optional<FileContent> file;
       for (uint64_t age = 1; !file && age <= std::min(file_count, kMaxDamagedFiles); ++age) {
-        file = read_file(*archive, file_count - age);
+        file = read_file(*archive, file_count - age,
+                         on_conflict == OnConflict::kThrow ? &sequence_behind_damage_ : nullptr);
       }
       if (!file) continue;
       const uint64_t length = file->summary.position.sequence + file->entries.size();
@@ -179,12 +180,16 @@ size_t Ledger::count_archives(uint64_t sequence) const {
                                [&](uint64_t length) { return length >= sequence; });
 }
 
-std::optional<Ledger::FileContent> Ledger::read_file(const NodeFiles& archive,
-                                                     uint64_t file_index) {
+std::optional<Ledger::FileContent> Ledger::read_file(const NodeFiles& archive, uint64_t file_index,
+                                                     uint64_t* last_sequence) {
   const std::optional<Bytes> bytes = archive.read_ledger_file(file_index);
   if (!bytes) return std::nullopt;
   std::optional<LedgerFile> file = parse_ledger_file(*bytes, file_index);
   check_known_version(*bytes, file);
+  if (last_sequence != nullptr) {
+    const ByteView rest = ByteView(*bytes).subspan(file ? file->valid_size : 0);
+    *last_sequence = std::max(*last_sequence, find_last_intact_entry(rest, file_index));
+  }
   if (!file) return std::nullopt;
   FileContent content{std::move(file->summary)};
   for (const ByteView entry : file->entries) {
@@ -299,7 +304,18 @@ uint64_t Ledger::find_first_entry(const RunIndex& run, EventInterval events) con
   return std::max(run.start_sequence, get_first_sequence(file_index));
 }
 
+void Ledger::check_end_is_intact() const {
+  const uint64_t sequence = summary_.position.sequence + 1;
+  if (sequence_behind_damage_ < sequence) return;
+  throw std::runtime_error(fmt::format(
+      "{} is damaged or missing on every storage node that answers: entry sequence={} is "
+      "unreadable, but the ledger continues to sequence={}",
+      get_ledger_file_path(get_ledger_file_index(sequence)), sequence, sequence_behind_damage_));
+}
+
 void Ledger::check_run_exists(RunNumber run) const {
+  if (run > summary_.run || (run == summary_.run && summary_.state != RunState::kStopped))
+    check_end_is_intact();
   if (run > 0 && run <= summary_.run) return;
   throw InputError(
       fmt::format("run={} is not in the ledger, whose last run is {}", run, summary_.run));

@@ -48,7 +48,11 @@ class Ledger {
   }
   /// True if any archive still answers.
   bool is_reachable() const;
-  /// Throws InputError if the ledger has no such run.
+  /// Throws std::runtime_error if the snapshot ends at damage, behind which an archive has further
+  /// entries. With OnConflict::kSkipShorter, the caller examines the archives itself.
+  void check_end_is_intact() const;
+  /// Throws InputError if the ledger has no such run, and like check_end_is_intact unless `run` has
+  /// stopped in this snapshot.
   void check_run_exists(RunNumber run) const;
   bool is_retired(RunNumber run) const { return run <= summary_.retention.last_retired_run; }
 
@@ -81,7 +85,9 @@ class Ledger {
     LedgerId find_ledger_id() const;
   };
 
-  static std::optional<FileContent> read_file(const NodeFiles& archive, uint64_t file_index);
+  /// Raises `*last_sequence`, unless that is null, to each intact entry behind damage.
+  static std::optional<FileContent> read_file(const NodeFiles& archive, uint64_t file_index,
+                                              uint64_t* last_sequence = nullptr);
   /// Returns the longest valid prefix of the file, which has at least `min_entry_count` entries.
   FileContent read_best_file(uint64_t file_index, size_t min_entry_count) const;
   /// True if `archive` has all entries of this snapshot.
@@ -100,6 +106,7 @@ class Ledger {
   std::vector<uint64_t> archive_lengths_;
   std::vector<NodeFilesPointer> absent_archives_;  ///< They did not answer at first.
   LedgerSummary summary_;
+  uint64_t sequence_behind_damage_ = 0;  ///< The highest in the last file of any archive.
   std::string conflict_;
   std::map<uint16_t, std::string> node_errors_;
   std::vector<uint64_t> last_file_hashes_;  ///< Up to that of `summary_.position`.

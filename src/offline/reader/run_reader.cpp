@@ -175,7 +175,9 @@ std::vector<uint32_t> list_runs(const std::filesystem::path& path) {
   if (std::vector<uint32_t> runs = list_transferred_runs(path); !runs.empty()) return runs;
   const Dataset dataset = open_data_directory(path);
   if (dataset.only_run) return {*dataset.only_run};
-  std::vector<uint32_t> runs(Ledger(dataset).get_summary().run);
+  const Ledger ledger(dataset);
+  ledger.check_end_is_intact();
+  std::vector<uint32_t> runs(ledger.get_summary().run);
   std::iota(runs.begin(), runs.end(), 1);
   return runs;
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/paths.h"
+#include "ledger/run_summary_file.h"
 #include "ledger/selection_version.h"
 #include "offline/audit/report.h"
 #include "offline/reader/events/segment_reader.h"
@@ -85,6 +86,22 @@ void copy_ledger(const Ledger& ledger, RunNumber run, const std::array<NodeWrite
   }
 }
 
+/// It has the commands and alarms up to the start of `run`, which the records of the previous run
+/// lack if they were written before.
+void copy_previous_summary(const Ledger& ledger, RunNumber run,
+                           const std::array<NodeWriter, 2>& writers) {
+  if (run == 1) return;
+  Bytes contents;
+  try {
+    contents = encode_run_summary(ledger.read_run_index(run - 1));
+  } catch (const std::runtime_error&) {
+    if (!ledger.is_reachable()) throw;
+    return;  // A lost file of one run must not keep the next from being copied.
+  }
+  for (const NodeWriter& writer : writers)
+    writer.write_bytes(get_run_summary_path(run - 1), contents);
+}
+
 void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& writer) {
   const std::vector<SegmentFile> segments = node.list_segments(run, kAllEvents);
   run_in_parallel(segments.size(), kCopyThreadCount, [&] {
@@ -154,9 +171,10 @@ void copy_run_records(const Dataset& source, const Ledger& ledger, RunNumber run
                       const fs::path& destination) {
   // Of two processes that found `destination` empty, only one can create this first file.
   NodeWriter(destination).write_bytes(kOnlyRunFile, view_text(fmt::format("{}\n", run)));
-  copy_ledger(ledger, run,
-              {create_writer(destination, {Role::kStorage, 0}),
-               create_writer(destination, {Role::kStorage, 1})});
+  const std::array writers{create_writer(destination, {Role::kStorage, 0}),
+                           create_writer(destination, {Role::kStorage, 1})};
+  copy_ledger(ledger, run, writers);
+  copy_previous_summary(ledger, run, writers);
   copy_trigger_record(source, ledger, run, create_writer(destination, kTriggerId));
 }
 

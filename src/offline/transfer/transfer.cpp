@@ -38,6 +38,9 @@ class Transfer {
       context_.initial_summary = context_.ledger->get_summary();
       if (last_run_ == next_run_ && !context_.has_failed)
         context_.ledger->check_run_exists(last_run_);
+      if (last_run_ > context_.ledger->get_summary().run &&
+          !context_.try_step([this] { context_.ledger->check_end_is_intact(); }))
+        context_.has_failed = true;
       last_run_ = std::min(last_run_, context_.ledger->get_summary().run);
       if (!context_.try_step([this] { add_destinations(); })) return false;
     }

@@ -14,10 +14,27 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxCachedLibraries = 8;
 static_assert(kMaxCachedLibraries > SelectionRequest::kMaxCount);
 
+// The dependencies are beside `target`, unless `link` itself is a link into another directory.
+LibraryStore::Library load_former_target(const fs::path& link, const fs::path& target) {
+  std::error_code error;
+  const bool leaves_directory = is_symlink(link, error) && canonical(link, error).parent_path() !=
+                                                               canonical(link.parent_path(), error);
+  return std::make_shared<SealedLibrary>(
+      leaves_directory ? link : target.parent_path() / link.filename(), target);
+}
+
 }  // namespace
 
 fs::path get_selection_library_path(const fs::path& library) {
   return library.empty() ? get_private_file_path("libbuiltin_selection.so") : library;
+}
+
+bool is_link_switched(const SelectionCode& code, const fs::path& target) try {
+  std::error_code error;
+  return !target.empty() && fs::canonical(code.library, error) != target &&
+         compute_library_digest(target) == code.digest;
+} catch (const InputError&) {
+  return false;
 }
 
 LibraryStore::LibraryStore(fs::path own_path, fs::path cache_directory)
@@ -33,8 +50,11 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
   const fs::path path = code.library;
   try {
     std::error_code error;
-    const bool uses_own_path = !exists(path, error) && exists(own_path_, error);
-    Library library = std::make_shared<SealedLibrary>(uses_own_path ? own_path_ : path);
+    const bool is_switched = is_link_switched(code, request.library_target);
+    const bool uses_own_path = !is_switched && !exists(path, error) && exists(own_path_, error);
+    Library library = is_switched
+                          ? load_former_target(path, request.library_target)
+                          : std::make_shared<SealedLibrary>(uses_own_path ? own_path_ : path);
     // That directory may hold the dependencies of another release.
     if (uses_own_path && library->uses_origin()) library = std::make_shared<SealedLibrary>(path);
     if (library->get_digest() != code.digest) {

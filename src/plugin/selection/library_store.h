@@ -34,6 +34,10 @@ class LibraryStore {
   std::mutex cache_mutex_;
 };
 
+/// True if a symbolic link in `code.library` no longer leads to the `target` that a menu has
+/// recorded, and that file still has `code.digest`.
+bool is_link_switched(const SelectionCode& code, const std::filesystem::path& target);
+
 /// Returns `library`, or the path of the built-in selection if it is empty.
 std::filesystem::path get_selection_library_path(const std::filesystem::path& library);
 

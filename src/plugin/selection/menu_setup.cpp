@@ -49,6 +49,15 @@ std::string make_builtin_selection_parameters(const Config& config) {
   return nlohmann::json(parameters).dump();
 }
 
+void identify_library(MenuRequest& request) {
+  const std::string& library = request.code.library;
+  if (library.empty()) return;
+  std::error_code error;
+  const std::string target = std::filesystem::canonical(library, error);
+  if (target != library) request.library_target = target;
+  request.code.digest = compute_library_digest(library);
+}
+
 }  // namespace
 
 MenuRequest make_menu_request(const Config& config) {
@@ -73,15 +82,15 @@ SelectionTableId identify_selection_table(const Config& config) {
 
 MenuRequest load_menu_request(const Config& config) {
   MenuRequest request = make_menu_request(config);
-  if (!request.code.library.empty())
-    request.code.digest = compute_library_digest(request.code.library);
+  identify_library(request);
   return request;
 }
 
 MenuRequest load_applied_request(const Config& config, const MenuReport& menu) {
   if (menu.ignores_cluster_file || !menu.is_configured) return load_menu_request(config);
-  if (menu.next_library.empty()) return {};
-  return {{menu.next_library, compute_library_digest(menu.next_library)}};
+  MenuRequest request{{menu.next_library}};
+  identify_library(request);
+  return request;
 }
 
 std::optional<std::string> find_changed_file(const MenuReport& menu) {

@@ -13,7 +13,7 @@ MenuRequest make_menu_request(const Config& config);
 std::string compute_selection_hash(const Config& config);
 /// Reads the symbolic links in the path of the library.
 SelectionTableId identify_selection_table(const Config& config);
-/// Also hashes the library. Throws InputError if it cannot be read.
+/// Also hashes the library, and resolves its links. Throws InputError if it cannot be read.
 MenuRequest load_menu_request(const Config& config);
 /// Returns Command::menu for an `apply` on the manager whose status has `menu`. Throws like
 /// load_menu_request.

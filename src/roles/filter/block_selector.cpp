@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "base/checksum.h"
 
 namespace talvik {
 namespace {
@@ -108,11 +109,24 @@ bool is_late(const Attempt& attempt, uint32_t index, Duration latency_limit, Tim
 }
 
 // An event is selected again only for its products and fills, if an earlier attempt has kept it.
-const PathList& get_fired_paths(const Assignment& assignment, const EventResult& result) {
+const KeptVerdict* find_first_verdict(const Assignment& assignment, const EventResult& result) {
   const std::vector<KeptVerdict>& verdicts = assignment.kept_verdicts;
   const auto kept = std::ranges::lower_bound(verdicts, result.event_index, {}, &KeptVerdict::index);
   const bool is_kept = kept != verdicts.end() && kept->index == result.event_index;
-  return is_kept && !result.verdict.error ? kept->fired_paths : result.verdict.fired_paths;
+  return is_kept && !result.verdict.error ? &*kept : nullptr;
+}
+
+KeptVerdict describe_verdict(const EventResult& result) {
+  const auto index = static_cast<uint16_t>(result.event_index);
+  if (result.verdict.error) return {index};
+  return {index, result.verdict.fired_paths, compute_crc32c(result.verdict.products)};
+}
+
+// True if the products of `verdict` may lack what the `first` one had added for `kept_paths`.
+bool lacks_first_products(const Verdict& verdict, const KeptVerdict& first,
+                          const PathList& kept_paths) {
+  return !std::ranges::includes(verdict.fired_paths, kept_paths) &&
+         compute_crc32c(verdict.products) != first.products_checksum;
 }
 
 }  // namespace
@@ -157,6 +171,7 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   for (const KeptEvent& incomplete : built.kept) {
     if (block.has_histograms) histograms_.add_event(id, incomplete.index, nullptr);
     sample_event(block, incomplete.index, incomplete.flags, {}, now);
+    sender_.add_storing(attempt->assignment, {static_cast<uint16_t>(incomplete.index)});
     keep_event(block, {incomplete}, now);
   }
   for (uint32_t index = 0; index < job.event_count; ++index) {
@@ -261,7 +276,8 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       histograms_.add_event(assignment.attempt, index, &verdict);
     const SlotTimes times{to_microseconds(now - block.build_end_time - result.selection_time),
                           to_microseconds(result.selection_time)};
-    const PathList& fired_paths = get_fired_paths(assignment, result);
+    const KeptVerdict* first = find_first_verdict(assignment, result);
+    const PathList& fired_paths = first != nullptr ? first->fired_paths : verdict.fired_paths;
     const PathList paths = apply_prescales(fired_paths, block.attempt->menu->prescales,
                                            assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
@@ -281,9 +297,12 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       end_event(block, index);
     } else {
       const bool is_complete = assignment.masked_sources == block.get_exempt_sources(index);
-      int flags = (is_complete ? 0 : kEventIncomplete) | (verdict.error ? kEventSelectionError : 0);
-      if (!verdict.error && block.attempt->menu->reduction.is_reduced(paths)) flags = kEventReduced;
+      const bool has_error =
+          verdict.error || (first != nullptr && lacks_first_products(verdict, *first, paths));
+      int flags = (is_complete ? 0 : kEventIncomplete) | (has_error ? kEventSelectionError : 0);
+      if (!has_error && block.attempt->menu->reduction.is_reduced(paths)) flags = kEventReduced;
       sample_event(block, index, flags, paths, now);
+      sender_.add_storing(assignment, first != nullptr ? *first : describe_verdict(result));
       const PathView high_paths = get_high_paths(paths);
       keep_event(block,
                  {{index,
@@ -327,9 +346,6 @@ void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
 
 void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   block.stages[event.index] = EventStage::kStoring;
-  sender_.add_storing(block.attempt->assignment,
-                      {static_cast<uint16_t>(event.index),
-                       event.verdict.error ? PathList() : event.verdict.fired_paths});
   Bytes& products = event.verdict.products;
   if (event.is_reduced()) {
     products =
@@ -343,6 +359,7 @@ void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   event.fragments = list_fragments(*block.attempt, event);
   event.size_bytes = products.size();
   for (const ByteView fragment : event.fragments) event.size_bytes += fragment.size();
+  if (!event.is_reduced()) event.whole_size = std::min<uint64_t>(event.size_bytes, UINT32_MAX);
   block.unwritten_bytes += event.size_bytes;
   Duration delay = 0ns;
   if (event.is_reduced() && block.unwritten_bytes < kMinRecordBytes) {

@@ -76,7 +76,6 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
   if (status && status->active) update_trigger_copy_delay(*status, now);
   // Until the trigger reports to a new manager, its counters are unknown rather than 0.
   if (!status || !status->active || !status->trigger.age) {
-    if (status && !status->active) standby_status_ = std::move(status);
     previous_.reset();
     recent_ = {.fill_rates = std::move(recent_.fill_rates),
                .failover_count = recent_.failover_count,
@@ -110,11 +109,12 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
 // The manager's fault counters start at 0 with the run and with the epoch.
 void ActivityHistory::restart_fault_window(const ClusterStatus& status) {
   fault_window_ = {};
-  const std::optional<ClusterStatus> standby = std::exchange(standby_status_, std::nullopt);
-  if (const auto& before = standby ? standby : previous_) {
-    fault_window_.add_status(
-        {.counts = before->run == status.run ? before->counts : OutcomeCounts{}});
-  }
+  const std::pair scope(status.epoch, status.run);
+  if (std::exchange(fault_scope_, scope) == scope) return;
+  uint64_t own_count = 0;  // Of this epoch.
+  for (const FilterReport& filter : status.filters) own_count += filter.decided_events;
+  fault_window_.add_status(
+      {.counts = {.rejected = get_increase(own_count, count_decided_events(status))}});
 }
 
 void ActivityHistory::update_trigger_copy_delay(const ClusterStatus& status, Time now) {

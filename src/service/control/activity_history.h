@@ -96,10 +96,9 @@ class ActivityHistory {
   mutable std::mutex mutex_;  // Guards all other members.
   std::optional<ClusterStatus> previous_;
   Time previous_time_;
-  double clock_offset_s_ = 0;             // The Unix time minus the monotonic time.
-  std::map<uint64_t, Time> epoch_times_;  // When any manager last saw each recent epoch.
-  // The latest status before this manager's fault counters began.
-  std::optional<ClusterStatus> standby_status_;
+  double clock_offset_s_ = 0;                   // The Unix time minus the monotonic time.
+  std::map<uint64_t, Time> epoch_times_;        // When any manager last saw each recent epoch.
+  std::pair<uint64_t, RunNumber> fault_scope_;  // The epoch and run of `fault_window_`.
   FaultWindow fault_window_;
   PathHistory path_history_;
   std::optional<Time> trigger_copy_start_;

@@ -49,13 +49,19 @@ Finding describe_run_state(const ClusterStatus& status) {
   }
 }
 
+/// True if the trigger may be reporting to a successor, so that its silence shows no dead time.
+bool may_miss_reports(const ClusterStatus& status) {
+  return status.is_unconfirmed && status.unreported_time > 0ns;
+}
+
 }  // namespace
 
 // TriggerStatus::busy_cause alternates many times a second under overload, so the dead time of
 // the latest sample decides first.
 std::optional<Finding> explain_busy(const ClusterStatus& status, const RecentActivity& activity,
                                     const std::vector<Finding>& alarms) {
-  if (status.state != RunState::kRunning || std::ranges::any_of(alarms, is_outage))
+  if (status.state != RunState::kRunning || std::ranges::any_of(alarms, is_outage) ||
+      may_miss_reports(status))
     return std::nullopt;
   const ActivitySample sample = activity.sample.value_or(ActivitySample{});
   const bool has_dead_time = sample.dead_time_fraction > kDeadTimeLimit;
@@ -84,7 +90,7 @@ Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& acti
     return std::move(*busy);
   }
   if (!alarms.empty() && alarms.front().severity == Severity::kCritical) return alarms.front();
-  if (status.state == RunState::kRunning && !activity.sample) {
+  if (status.state == RunState::kRunning && (!activity.sample || may_miss_reports(status))) {
     return {Severity::kNotice,
             "running",
             {},

@@ -28,7 +28,8 @@ std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivi
 /// Returns why `etcd` cannot commit, if the reason is known.
 std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd);
 
-/// Returns why the detector is busy, unless it is not, or one of `alarms` makes that unknown.
+/// Returns why the detector is busy, unless it is not, or that is unknown: because of one of
+/// `alarms`, or because this manager may have been replaced.
 std::optional<Finding> explain_busy(const ClusterStatus& status, const RecentActivity& activity,
                                     const std::vector<Finding>& alarms);
 

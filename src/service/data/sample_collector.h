@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/moving_average.h"
+#include "service/data/peak_event_rate.h"
 #include "service/data/sample_buffer.h"
 #include "service/data/sample_fetcher.h"
 #include "wire/manager_messages.h"
@@ -30,6 +31,7 @@ class SampleCollector final : public Node {
  private:
   void track_progress(const ManagerStatus& status, Time now);
   void request_samples(Time now);
+  void send_request(const SampleRequest& request);
   void add_sample(const EventSample& sample, const Bytes& fragments, Time now);
 
   Node& storage_;
@@ -39,11 +41,12 @@ class SampleCollector final : public Node {
   std::map<uint16_t, Bytes> payloads_;  // By connected filter: the sample that is arriving.
   RunNumber run_ = 0;
   EventNumber position_ = 0;  // The end of the assigned events.
-  Time position_time_;
-  EventNumber requested_end_ = 0;
+  EventNumber fired_end_ = 0;
+  std::deque<SampleRequest> requests_;  // Those that reach beyond `position_`, in order.
+  Time repetition_time_;
   Time request_time_;
   double request_budget_ = 0;  // In samples.
-  MovingAverage event_rate_;   // In Hz; its samples are milliseconds.
+  PeakEventRate event_rate_;
   MovingAverage sample_size_;
   std::set<EventNumber> recent_events_;  // A hedged event is sampled twice.
 };

@@ -23,9 +23,7 @@ constexpr uint32_t kDefaultRunLimit = 20;
 constexpr uint32_t kDefaultEntryLimit = 200;
 
 json describe_run(const RunIndex& run) {
-  TriggerInterval totals =
-      create_start_interval(run.trigger_details.start_delay, run.trigger_details.start_paused_time);
-  for (const LuminositySummary& block : run.luminosity_blocks) totals.extend(block.interval);
+  const TriggerInterval totals = run.sum_intervals();
   const Duration start_time(run.start.unix_time_ns);
   const OutcomeCounts& counts = run.counts;
   json result = {
@@ -158,9 +156,16 @@ class ShiftQuery {
         reader_(reader),
         parameters_(std::move(parameters)),
         first_run_(parameters_.take_integer("first_run", 0)),
-        last_run_(
-            std::min(parameters_.take_integer("last_run", UINT32_MAX), ledger.get_summary().run)) {
+        last_run_(parameters_.take_integer("last_run", UINT32_MAX)) {
     if (first_run_ > 0) ledger.check_run_exists(first_run_);
+    if (last_run_ <= ledger.get_summary().run) return;
+    last_run_ = ledger.get_summary().run;
+    try {
+      ledger.check_end_is_intact();
+    } catch (const std::runtime_error& error) {
+      omissions_.push_back(
+          fmt::format("what follows run={} is omitted: {}", last_run_, error.what()));
+    }
   }
 
   json list_runs() {
@@ -258,6 +263,29 @@ class ShiftQuery {
   std::vector<std::string> omissions_;
 };
 
+std::optional<RunIndex> find_stored_summary(const std::filesystem::path& records, RunNumber run) {
+  try {
+    return Ledger(open_data_directory(records)).read_stored_summary(run);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;  // The page of the records' own run has that error.
+  }
+}
+
+/// The ledger lists what happens between two runs under the first one, whose records may be older.
+/// The records of the next run have its final summary.
+std::vector<json> list_transferred_log_entries(const std::filesystem::path& destination,
+                                               const RunIndex& run) {
+  const std::optional<RunDirectory> next = find_run_directory(destination, run.start.run + 1);
+  if (next && next->read_block_count()) {
+    const std::optional<RunIndex> summary =
+        find_stored_summary(next->get_records_path(), run.start.run);
+    if (summary && encode(summary->start) == encode(run.start) &&
+        summary->actions.size() + summary->notices.size() > run.actions.size() + run.notices.size())
+      return list_log_entries(*summary);
+  }
+  return list_log_entries(run);
+}
+
 void add_transferred_run(const std::filesystem::path& destination, RunNumber number,
                          std::string_view path, uint32_t limit,
                          const LuminosityBlockRequest& request, json& page) {
@@ -275,7 +303,7 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber num
       const RunIndex run = Ledger(open_data_directory(get_transferred_records(destination, number)))
                                .read_run_index(number);
       page["runs"].push_back(describe_run(run));
-      for (json& entry : list_log_entries(run)) {
+      for (json& entry : list_transferred_log_entries(destination, run)) {
         if (page["entries"].size() < limit) page["entries"].push_back(std::move(entry));
       }
     }

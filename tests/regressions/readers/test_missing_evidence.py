@@ -1,5 +1,6 @@
 """A command answers for the data that it was asked for, or fails."""
 
+import json
 import shutil
 
 from run_support import take_run
@@ -56,3 +57,17 @@ def test_fail_replay_that_skips_every_event(cluster, tmp_path):
     cluster.call("transfer", tmp_path / "tier-0", "--data", cluster.data_directory)
     result = cluster.call("replay", tmp_path / "tier-0", check=False)
     assert result.returncode == 1 and result.stderr.startswith("0 events replayed")
+
+
+def test_list_a_command_between_runs_at_the_destination(cluster, tmp_path):
+    destination = tmp_path / "tier-0"
+    destination.mkdir()
+    cluster.up({"trigger.duration": None, "storage.segment_max_age": "500ms"})
+    take_run(cluster)
+    call_transfer(cluster, destination, *PRUNE, "--retire")
+    cluster.control("mask", 3, "--comment", "high voltage is off")
+    take_run(cluster)
+    call_transfer(cluster, destination, *PRUNE, "--retire")
+    entries = json.loads(cluster.call("log", destination, "--json").stdout)
+    masks = [entry for entry in entries if entry.get("comment") == "high voltage is off"]
+    assert [entry["run"] for entry in masks] == [1]

@@ -1,8 +1,10 @@
 """A change of the menu, or a refused one, leaves a cluster that can take the next run."""
 
+import shutil
+
 from harness import REPOSITORY, format_toml
-from run_support import ONE_MANAGER, query_json, take_run
-from selection_support import compile_library, find_plugin, install_library
+from run_support import ONE_MANAGER, query_json, start_run, take_run
+from selection_support import compile_library, find_plugin, install_library, stop_run
 
 OPEN_RUN = {**ONE_MANAGER, "trigger.duration": None}
 PLUGIN_RUN = {**OPEN_RUN, "selection.accept_fraction": None}
@@ -109,3 +111,26 @@ def test_start_with_an_upgraded_library_while_half_of_the_filters_are_retired(cl
         take_run(cluster)
         assert read_menu(cluster, run)["sha256"] == digest
         cluster.down()
+
+
+def test_keep_the_release_of_a_run_after_its_link_is_switched(cluster):
+    for release, name in {"v1": "modulo0_plugins", "v2": "modulo1_plugins"}.items():
+        (cluster.directory / release).mkdir()
+        shutil.copy(find_plugin(name), cluster.directory / release / "selection.so")
+    link = cluster.directory / "current"
+    link.symlink_to("v1")
+    cluster.up({**PLUGIN_RUN, "cluster.filters": 1, "selection.plugin": "current/selection.so"})
+    start_run(cluster)
+    link.unlink()
+    link.symlink_to("v2")
+    shutil.rmtree(cluster.data_directory / "filter-0/selections")  # As on a replaced machine.
+    cluster.kill_nodes("filter:0")
+    cluster.wait_for_events(cluster.wait_for_status(bool)["triggered"] + 200)
+    stop_run(cluster)
+    cluster.control("apply")
+    take_run(cluster)
+    assert read_menu(cluster, 1)["sha256"] != read_menu(cluster, 2)["sha256"]
+    link.unlink()
+    for run in (1, 2):
+        result = cluster.call("replay", "--config", cluster.config_path, "--run", run)
+        assert " 0 with a different verdict" in result.stderr

@@ -330,6 +330,28 @@ TEST_F(DiagnosisTest, count_faults_before_first_sample_of_new_manager) {
   EXPECT_THAT(get_alarm_codes(), ElementsAre("fragments_missing"));
 }
 
+TEST_F(DiagnosisTest, omit_events_of_earlier_managers_from_share_of_faults) {
+  history_->add_status(ClusterStatus{}, now_, 0);  // It has not read the log.
+  status_.counts = {.rejected = 1'000'000, .incomplete = 500};
+  status_.filters[0].decided_events = 600;
+  status_.filters[1].decided_events = 400;
+  status_.readouts[1].missing.lost = 500;
+  sample_next_second();
+  EXPECT_THAT(find_alarms(status_, history_->get_recent_activity()),
+              ElementsAre(testing::Field(&Finding::message, HasSubstr("50%"))));
+}
+
+TEST_F(DiagnosisTest, report_no_dead_time_while_another_manager_may_have_taken_over) {
+  sample_next_second();
+  status_.unreported_time = 1s;
+  history_->add_status(status_, now_ + 1s, 2);
+  const RecentActivity activity = history_->get_recent_activity();
+  EXPECT_TRUE(explain_busy(status_, activity, {}));
+  status_.is_unconfirmed = true;
+  EXPECT_FALSE(explain_busy(status_, activity, {}));
+  EXPECT_NE(diagnose_cluster(status_, activity, {}).severity, Severity::kOk);
+}
+
 TEST_F(DiagnosisTest, keep_path_alarm_through_failover_but_not_into_next_run) {
   status_.paths = {{.name = "jet"}};
   const auto select_events = [&](uint64_t fired_count) {

@@ -186,6 +186,28 @@ class SampleCollectorTest : public testing::Test, private Node, private Transpor
     return sample_count;
   }
 
+  /// Returns the chance of each event that fires within `duration` to be sampled at 100 Hz.
+  std::vector<double> measure_probabilities(uint64_t event_rate_hz, Duration duration) {
+    collector_.handle_connect(kFilter, now_);
+    std::vector<double> probabilities;
+    for (const Time end = now_ + duration; now_ < end; now_ += 50ms) {
+      buffer_.read_samples({}, 0, 100, false, now_);
+      for (uint64_t count = 0; count < event_rate_hz / 20; ++count, ++status_.fired_end) {
+        double& probability = probabilities.emplace_back();
+        for (const auto& [request, time] : sent_requests_) {
+          if (status_.fired_end - request.first_event < uint64_t{request.stride} * request.count &&
+              now_ < time + 30s) {
+            probability = 1.0 / request.stride;
+          }
+        }
+      }
+      status_.assigned_end = status_.fired_end;
+      EXPECT_TRUE(collector_.handle_message(
+          {{Role::kManager}, ManagerStatus::kType, encode(status_)}, now_));
+    }
+    return probabilities;
+  }
+
  private:
   static constexpr NodeId kFilter{Role::kFilter, 0};
 
@@ -196,6 +218,7 @@ class SampleCollectorTest : public testing::Test, private Node, private Transpor
   void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
                   std::span<const ByteView> /*payload*/) override {
     request_ = decode<SampleRequest>(body).value();
+    sent_requests_.emplace_back(request_, now_);
   }
   void disconnect(NodeId /*peer*/) override {}
   void resume_receive(NodeId /*peer*/) override {}
@@ -205,6 +228,7 @@ class SampleCollectorTest : public testing::Test, private Node, private Transpor
   SampleCollector collector_{*this, *this, buffer_};
   ManagerStatus status_{.run = 1};
   SampleRequest request_;
+  std::vector<std::pair<SampleRequest, Time>> sent_requests_;
   Time now_{1h};
 };
 
@@ -214,6 +238,18 @@ TEST_F(SampleCollectorTest, bound_samples_by_rate_and_bytes) {
   EXPECT_LE(count_samples(100'000, 0, 1'000'000), 70);
   EXPECT_NEAR(count_samples(100, 50, 1000), 900, 200);
   EXPECT_NEAR(count_samples(1'000'000, 50, 1000), 1000, 100);
+}
+
+TEST_F(SampleCollectorTest, sample_all_events_of_repeated_bursts_alike) {
+  count_samples(0, 0, 0);
+  for (int count = 0; count < 10; ++count) {
+    const std::vector<double> gap = measure_probabilities(20, count < 7 ? 3500ms : 50s);
+    const std::vector<double> burst = measure_probabilities(2000, count < 7 ? 500ms : 450ms);
+    if (count < 3) continue;  // The first bursts are a surprise.
+    // Without a sample, the collector assumes events of 1 MB, of which it takes 20 per second.
+    EXPECT_THAT(gap, testing::Each(testing::DoubleNear(0.02, 0.003))) << count;
+    EXPECT_THAT(burst, testing::Each(testing::DoubleNear(0.02, 0.003))) << count;
+  }
 }
 
 }  // namespace

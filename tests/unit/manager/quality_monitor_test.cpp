@@ -36,9 +36,10 @@ class Farm {
           usable.at(prefers_first_ || usable.empty() ? 0 : event_ % usable.size());
       const uint16_t flags = fails(filter, event_) ? kEventSelectionError : 0;
       error_count += flags != 0 ? 1 : 0;
-      monitor_.handle_commit(
-          {.records = {BlockOutcome{
-               .first_event = event_, .event_count = 1, .filter = filter, .kept = {{0, flags}}}}});
+      monitor_.handle_commit({.records = {BlockOutcome{.first_event = event_,
+                                                       .event_count = 1,
+                                                       .filter = filter,
+                                                       .kept = {{0, flags, kept_paths}}}}});
     }
     return error_count;
   }
@@ -52,6 +53,7 @@ class Farm {
 
   FilterTable filters;
   uint16_t connected_count;
+  uint64_t kept_paths = 0;
 
  private:
   bool prefers_first_;
@@ -110,6 +112,13 @@ TEST(QualityMonitorTest, exclude_no_filter_for_events_that_fail_everywhere) {
   Farm farm(4, true);
   farm.decide_events(100'000, [](uint16_t, EventNumber) { return true; });
   EXPECT_THAT(farm.find_failing_filters(), IsEmpty());
+}
+
+TEST(QualityMonitorTest, suspect_no_filter_for_flagged_events_with_an_earlier_verdict) {
+  Farm farm(4, false);
+  farm.kept_paths = 1;
+  EXPECT_EQ(farm.decide_events(20'000, [](uint16_t filter, EventNumber) { return filter == 0; }),
+            5000);
 }
 
 TEST(QualityMonitorTest, count_events_that_lack_only_masked_sources_as_selected) {

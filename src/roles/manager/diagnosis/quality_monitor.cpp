@@ -67,9 +67,13 @@ void QualityMonitor::add_outcome(const BlockOutcome& outcome) {
     if (range.reason == MissingReason::kDesynchronized) missing.desynchronized += range.count;
   }
   unselected_share_.add_sample(has_unselected_events ? 1 : 0, outcome.event_count);
-  const int64_t error_count = std::ranges::count_if(
-      outcome.kept, [](const auto& event) { return (event.flags & kEventSelectionError) != 0; });
-  if (error_count > 0) selection_errors_[outcome.filter] += error_count;
+  int64_t error_count = 0;
+  for (const KeptEvent& event : outcome.kept) {
+    if ((event.flags & kEventSelectionError) == 0) continue;
+    ++selection_errors_[outcome.filter];
+    // With paths, it only lacks the products of its first verdict, which is no fault of the filter.
+    if (event.get_paths().empty()) ++error_count;
+  }
   add_verdicts(outcome.filter, outcome.first_event, error_count,
                has_unselected_events ? 0 : outcome.event_count - error_count);
 }

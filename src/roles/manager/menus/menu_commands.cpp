@@ -63,6 +63,7 @@ std::optional<MenuRequest> MenuController::create_candidate_request(const Comman
   MenuRequest request = create_menu_request(latest_menu_);
   if (request.code.library != command.menu.code.library) return std::nullopt;
   request.code.digest = command.menu.code.digest;
+  request.library_target = command.menu.library_target;
   return request;
 }
 

@@ -57,8 +57,8 @@ void MenuController::update(Time now) {
                                                             next_selection_.description_id, now)};
   } else {
     next_run_ = prepare_request(settings_.menu, seed_hash_, now);
-    next_selection_ = {settings_.menu.code, seed_hash_, next_run_.farm.description_id,
-                       settings_.menu.files};
+    next_selection_ = {settings_.menu.code,  seed_hash_, next_run_.farm.description_id,
+                       settings_.menu.files, false,      settings_.menu.library_target};
   }
   if (candidate_request_)
     candidate_ = prepare_request(*candidate_request_, candidate_generation_, now);
@@ -92,9 +92,12 @@ void MenuController::read_ledger() {
   const std::pair revision(ledger_.menus.revision, ledger_.state);
   if (std::exchange(revision_, revision) == revision) return;
   latest_menu_ = ledger_.menus.get_latest_menu();
-  next_selection_ = {latest_menu_.code, ledger_.latest_menu_generation,
+  next_selection_ = {latest_menu_.code,
+                     ledger_.latest_menu_generation,
                      describe_selection(latest_menu_).compute_id(),
-                     list_selection_files(latest_menu_.version)};
+                     list_selection_files(latest_menu_.version),
+                     false,
+                     latest_menu_.library_target};
   const Menu& run_menu = ledger_.menus.run_menu.menu;
   run_selection_ = {run_menu.code.compute_id(ledger_.run_menu_generation),
                     describe_selection(run_menu).compute_id()};
@@ -127,8 +130,8 @@ void MenuController::update_selections(Time now) {
   if (has_run_menu()) {
     const Menu& menu = ledger_.menus.run_menu.menu;
     request.selections.push_back({menu.code, ledger_.run_menu_generation,
-                                  run_selection_.description_id,
-                                  list_selection_files(menu.version)});
+                                  run_selection_.description_id, list_selection_files(menu.version),
+                                  false, menu.library_target});
     const auto farm = monitor_.summarize_selection(run_selection_.selection_id,
                                                    run_selection_.description_id, now);
     if (ledger_.state != RunState::kDraining || farm.failed_count == 0 ||
@@ -141,8 +144,9 @@ void MenuController::update_selections(Time now) {
   // After a restart with an edit, the filters need no memory for the selection that it replaces.
   if (!candidate_request_ || !has_unapplied_edit()) request.selections.push_back(next_selection_);
   if (candidate_request_) {
-    request.selections.push_back(
-        {candidate_request_->code, candidate_generation_, 0, candidate_request_->files, true});
+    request.selections.push_back({candidate_request_->code, candidate_generation_, 0,
+                                  candidate_request_->files, true,
+                                  candidate_request_->library_target});
   }
   // A run that a release without menus began has no selection that is known to be its own.
   request.stores_unselected = has_run_menu()

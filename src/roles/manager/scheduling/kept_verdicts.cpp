@@ -9,11 +9,15 @@ constexpr size_t kMaxPathBytes = 1 << 20;
 }  // namespace
 
 void KeptVerdicts::add_verdict(const ProgressReport& report, EventNumber event,
-                               const PathList& fired_paths) {
+                               const KeptVerdict& kept) {
   const auto [element, is_new] = verdicts_.try_emplace(event);
   if (!is_new && is_valid(event, element->second)) return;
   const bool is_same_trigger = report.trigger_incarnation == ledger_.reservation.incarnation;
-  element->second = {fired_paths, report.masked_sources, report.menu_id, report.trigger_incarnation,
+  element->second = {kept.fired_paths,
+                     kept.products_checksum,
+                     report.masked_sources,
+                     report.menu_id,
+                     report.trigger_incarnation,
                      is_same_trigger ? clock_.get_triggers().find_time(event) : std::nullopt};
 }
 
@@ -38,8 +42,9 @@ std::vector<KeptVerdict> KeptVerdicts::list_verdicts(EventRange events) const {
   for (auto element = verdicts_.lower_bound(events.first);
        element != verdicts_.end() && element->first < events.get_end(); ++element) {
     const auto& [event, verdict] = *element;
-    if (is_valid(event, verdict))
-      verdicts.push_back({static_cast<uint16_t>(event - events.first), verdict.fired_paths});
+    if (!is_valid(event, verdict)) continue;
+    verdicts.push_back({static_cast<uint16_t>(event - events.first), verdict.fired_paths,
+                        verdict.products_checksum});
   }
   return verdicts;
 }

@@ -17,7 +17,7 @@ class KeptVerdicts {
       : ledger_(ledger), clock_(clock), menus_(menus) {}
 
   /// Does nothing if `event` has a valid verdict.
-  void add_verdict(const ProgressReport& report, EventNumber event, const PathList& fired_paths);
+  void add_verdict(const ProgressReport& report, EventNumber event, const KeptVerdict& kept);
   /// True if `event` has a valid verdict with other paths than `fired_paths`.
   bool contradicts_paths(EventNumber event, const PathList& fired_paths) const;
   /// Returns the end of the longest part of `events` whose verdicts fit into an Assignment.
@@ -31,6 +31,7 @@ class KeptVerdicts {
  private:
   struct Verdict {
     PathList fired_paths;
+    uint32_t products_checksum = 0;
     std::vector<SourceId> masked_sources;
     uint64_t menu_id = 0;
     uint64_t trigger_incarnation = 0;

@@ -120,7 +120,7 @@ void Scheduler::add_kept_verdicts(const ProgressReport& report, const AttemptPro
     EventTable::Event& event = events_.get_event(number);
     if (event.has_outcome) continue;
     event.has_kept_verdict = true;
-    kept_verdicts_.add_verdict(report, number, kept.fired_paths);
+    kept_verdicts_.add_verdict(report, number, kept);
   }
 }
 

@@ -1,0 +1,9 @@
+# `talvik compare` gave each event the mean size of its batch
+
+- **Found by** a tester (model). Script: `compare_gives_wrong_data_rate_for_paths`.
+- **Showed as** data rates that were pulled towards the mean, for paths that select by size.
+- **Cause.** The ledger had only the sum of a batch's payloads.
+- **Fix.** It records the size of each whole event. For an older run, the rate is `null` unless each batch has one event.
+- **Rejected or left.** Reading the events would take hours for a long original, and fail for a pruned one. A sample of them would miss the rare paths.
+- **Test.** `test_give_the_data_rate_of_paths_that_select_by_size`.
+- **Cost.** 4 bytes in the ledger for each whole event. The rate now includes products and padding.
