@@ -226,39 +226,52 @@ class Checker:
     def get_prescales(self, key):
         return next(values for first, values in reversed(self.prescales[key[0]]) if first <= key[1])
 
-    def find_selection_calls(self, key):
-        """Returns the calls with the outcome's filter and sources that can give its paths."""
+    def find_verdicts(self, key):
+        """Returns the pairs of calls that can give the outcome: one its paths, and one its products.
+
+        The second is a call of the outcome's filter. The first is the same call, or an earlier one
+        that has kept the event. Then `selection_error` says that the second omits a kept path.
+        """
         outcome, prescales = self.outcomes[key], self.get_prescales(key)
-        expected = (
-            outcome.block.filter,
-            sum(1 << source for source in outcome.missing),
-            bool(outcome.flags & 2),
-        )
+        absent_mask, has_error = sum(1 << source for source in outcome.missing), outcome.flags & 2
         required = sum(1 << path for path in PATHS.values() if prescales[path] == 1)
         allowed = sum(1 << path for path in PATHS.values() if prescales[path] != 0)
-        calls = []
-        for call in self.record.selections.get(key, []):
-            fired = 0 if call.has_failed else call.fired
-            has_paths = not fired & required & ~outcome.paths and not outcome.paths & ~(
-                fired & allowed
-            )
-            is_kept = call.has_failed or outcome.paths != 0
-            if (call.filter, call.absent_mask, call.has_failed) == expected and has_paths:
-                if is_kept == outcome.is_kept:
-                    calls.append(call)
-        return calls
+        calls = [c for c in self.record.selections.get(key, []) if c.absent_mask == absent_mask]
+        own_calls = [call for call in calls if call.filter == outcome.block.filter]
+        if has_error and not outcome.paths:
+            return [(call, call) for call in own_calls if call.has_failed]
+        if outcome.is_kept != bool(outcome.paths):
+            return []
+        return [
+            (first, last)
+            for first in calls
+            if not first.has_failed
+            and not first.fired & required & ~outcome.paths
+            and not outcome.paths & ~(first.fired & allowed)
+            for last in own_calls
+            if not last.has_failed
+            and (first is last or (outcome.is_kept and first.end_ns < last.end_ns))
+            and bool(outcome.paths & ~last.fired) == bool(has_error)
+        ]
+
+    def find_selection_calls(self, key):
+        """Returns the calls that can give the outcome's products and fills."""
+        return [last for _, last in self.find_verdicts(key)]
 
     def find_selection_time(self, key):
         return min((call.end_ns for call in self.find_selection_calls(key)), default=None)
 
     def has_valid_products(self, key, products, names):
-        """`products` must be those with `names` of one call that can give the outcome."""
+        """`products` must be those with `names` of one call that can give the outcome.
+
+        A call that fires no path gives none.
+        """
         if not self.outcomes[key].paths:
             return not products
         for call in self.find_selection_calls(key):
             data = struct.pack("<QQq", key[1], call.digest, call.end_ns)
             expected = dict(zip(PRODUCT_NAMES, (data, data[: call.digest % 21])))
-            if products == {name: expected[name] for name in names}:
+            if products == {name: expected[name] for name in names if call.fired}:
                 return True
         return False
 

@@ -162,7 +162,7 @@ def check_prescales(checker):
         run: [block.end_event for block in blocks] for run, blocks in checker.blocks.items()
     }
     for key, outcome in checker.outcomes.items():
-        calls = [] if outcome.flags & 2 else checker.find_selection_calls(key)
+        calls = [call for call, _ in checker.find_verdicts(key) if not call.has_failed]
         for path in (path for path in PATHS.values() if calls and calls[0].fired >> path & 1):
             block_index, is_kept = (
                 bisect.bisect(block_ends[key[0]], key[1]),

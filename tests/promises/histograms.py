@@ -75,7 +75,7 @@ def check_answer(checker, answer, block):
     unselected = {
         event
         for event, outcome in outcomes.items()
-        if outcome.flags & 2 or (outcome.is_kept and not outcome.paths)
+        if outcome.is_kept and not outcome.paths
     }
     for index, weight_sum, square_sum in answer["bins"]:
         event = block.first_event + (index - block.first_event) % BIN_COUNT

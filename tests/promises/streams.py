@@ -24,8 +24,10 @@ def get_stream_table(checker, name):
 
 
 def get_streams(checker, outcome):
+    if outcome.flags & 2:
+        return {"errors"}
     if not outcome.paths:
-        return {"errors" if outcome.flags & 2 else "incomplete"} if outcome.is_kept else set()
+        return {"incomplete"} if outcome.is_kept else set()
     return {
         stream
         for path in checker.record.settings["selection.path"]
