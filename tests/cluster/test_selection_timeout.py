@@ -1,3 +1,5 @@
+import pytest
+
 from harness import create_fault
 
 
@@ -13,6 +15,7 @@ def test_exclude_pause_of_filter_from_selection_timeout(cluster):
     assert "selection_error" not in (cluster.data_directory / "logs/filter-0.log").read_text()
 
 
+@pytest.mark.needs_idle_host  # A worker that waits for a core is charged that time.
 def test_exclude_short_pauses_of_filter_from_selection_timeout(cluster):
     # Each event needs over 3 s of wall time during the pauses.
     pauses = create_fault("pause", "filter:0", at="1s", length="66ms", every="70ms", count=90)
