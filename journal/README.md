@@ -146,6 +146,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [farm-simulator](farm-simulator.md): The farm simulator and generated farms
 - [worst-farms](worst-farms.md): The worst generated farms
 - [overload-tests](overload-tests.md): Twice the load of each resource
+- [readout-overload](readout-overload.md): A readout's link or processor at a half and at a tenth of its load
 - [failure-costs](failure-costs.md): What each failure costs
 - [soak](soak.md): Do memory and disk use stay level?
 - [flesnet-comparison](flesnet-comparison.md): A comparison with flesnet

@@ -32,7 +32,7 @@ inline constexpr std::array<std::string_view, 7> kLatencyStageNames = {
 struct LateEvent {
   EventNumber event = 0;
   std::array<Microseconds, kLatencyStageNames.size()> stage_times{};  ///< By LatencyStage.
-  SourceId last_source = 0;  ///< Its answer completed the event's block.
+  SourceId last_source = 0;  ///< The event's block waited longest for it.
   TALVIK_FIELDS(event, stage_times, last_source)
 };
 

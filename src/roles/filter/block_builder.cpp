@@ -252,9 +252,7 @@ void BlockBuilder::skip_resolved_events(SourceId source) {
   if (index == events_.count) return;
   const FragmentLocation* row = get_row(source);
   while (index < events_.count && is_resolved(row[index])) ++index;
-  if (index < events_.count) return;
-  --unresolved_source_count_;
-  last_source_ = source;
+  if (index == events_.count) --unresolved_source_count_;
 }
 
 // A single stamp has nothing to be compared with, and the resync says that it may be wrong.

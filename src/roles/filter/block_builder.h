@@ -18,8 +18,6 @@ class BlockBuilder {
 
   bool has_table() const { return table_ != nullptr; }
   bool is_complete() const { return unresolved_source_count_ == 0; }
-  /// The source that was resolved last.
-  SourceId get_last_source() const { return last_source_; }
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
@@ -80,7 +78,6 @@ class BlockBuilder {
   EventNumber resync_event_;
   EventMemory& memory_;
   size_t slab_size_;
-  SourceId last_source_ = 0;
   std::vector<MutableByteView> extents_;
   MutableByteView slab_;  // The unused end of the last slab.
   std::vector<MutableByteView> recycled_responses_;

@@ -152,7 +152,7 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
       .attempt = attempt,
       .build_end_time = now,
       .times = {attempt->assignment.run_time, to_microseconds(now - attempt->start_time),
-                attempt->builder->get_last_source()},
+                attempt->pull.trace.get_slowest_source()},
       .missing = std::move(built.missing),
       .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
       .payload_sizes = sum_payload_sizes(job, memory_.get_base()),

@@ -328,6 +328,8 @@ void ActiveManager::run_periodic_checks(Time now) {
                              sources_.is_any_buffer_nearly_full(),
                              storage_.get_storable_below(progress_.mean_event_bytes, now), now);
   bottleneck_.update_bottleneck(now);
+  scheduler_.get_filters().get_model().add_readout_load(bottleneck_.get_readout_utilization(),
+                                                        ledger_.source_count, interval);
   // An excluded filter that is the first to report is not the last one left.
   if (!is_adopting_) quality_.update_exclusions(scheduler_.get_fresh_event(), now);
   if (!is_adopting_) pools_.send_layouts(scheduler_.get_filters());

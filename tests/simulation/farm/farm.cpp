@@ -259,6 +259,7 @@ ordered_json Farm::measure_resources(Duration duration) {
                                 static_cast<double>(std::max<uint64_t>(assignment_count_, 1))},
       {"slot_utilization", to_seconds(timeline_.slot_time) / seconds / slot_count},
       {"link_drops", network_.get_fabric().get_drop_count()},
+      {"datagram_path_resets", network_.get_path_reset_count()},
       {"busiest_link", {{link_name, to_seconds(link_time) / seconds}}},
       {"ledger_bytes_per_s", static_cast<double>(ledger_bytes_) / seconds}};
   const BusyTimes times = list_busy_times();

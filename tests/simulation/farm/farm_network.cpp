@@ -33,6 +33,7 @@ class FarmNetwork::Channel final : public TcpStream {
         reader_(reader) {}
 
   Channel* opposite = nullptr;
+  Duration delivery_time{};  ///< When bytes last arrived in order.
 
   Process& get_receiver() const { return process_; }
   size_t get_unflushed_size() const { return end_offset_ - flushed_offset_; }
@@ -72,6 +73,7 @@ class FarmNetwork::Channel final : public TcpStream {
   }
 
   void handle_delivery() override {
+    delivery_time = network_.simulator_.get_time();
     if (!has_message_below(get_delivered_offset()) || std::exchange(is_submitted_, true)) return;
     if (reader_ == nullptr) return process_.submit([this](Time) { receive_messages(); });
     reader_->request_read(process_.scale_cpu_time(network_.costs_.receive_time), [this] {
@@ -294,9 +296,17 @@ class FarmNetwork::Port final : public Transport {
     counters.link_receive_time = attachment.link.inbound.get_elapsed_busy_time(now);
   }
 
+  Time get_payload_progress_time(NodeId peer, Time now) override {
+    const Channel* channel = get_peer(peer).channel;
+    if (channel == nullptr || peer.role != Role::kReadout) return {};
+    return now - (process.get_work_end_time() - channel->opposite->delivery_time);
+  }
+
   bool check_datagram_path(NodeId peer, Time /*now*/) override {
     return network_.get_port(peer).get_peer(process.get_id()).is_announced;
   }
+
+  void reset_datagram_path(NodeId /*peer*/) override { ++network_.path_reset_count_; }
 
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override {

@@ -24,6 +24,8 @@ class FarmNetwork {
   void flush_output(NodeId node);
   /// The CPU time of the busiest I/O thread of `node`.
   Duration get_io_thread_time(NodeId node);
+  /// How often filters have given up a datagram path. Real ones then use TCP, and test the path.
+  uint64_t get_path_reset_count() const { return path_reset_count_; }
   /// Connects a process that has just started to its running peers.
   void handle_start(NodeId node);
   /// Closes the connections of a stopped process.
@@ -47,6 +49,7 @@ class FarmNetwork {
   uint32_t mtu_;
   uint16_t manager_io_thread_count_;
   Fabric fabric_;
+  uint64_t path_reset_count_ = 0;
   std::vector<std::unique_ptr<Port>> ports_;
   std::array<std::vector<Port*>, kRoleCount> role_ports_;
   std::vector<std::unique_ptr<Channel>> channels_;  // Closed ones too: packets refer to them.

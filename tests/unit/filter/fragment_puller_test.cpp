@@ -380,5 +380,49 @@ TEST(FragmentPullerTest, use_connection_when_datagrams_are_blocked) {
   EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
 }
 
+TEST(FragmentPullerTest, keep_datagram_path_if_full_queue_also_stalls_connection) {
+  PullModel model({.source_count = 8, .block_events = 1});
+  PullModel::Source& source = model.get_source(kStraggler);
+  source.payload_drop_count = kMaxDatagramLossCount + 2;
+  source.frame_delay = 30s;
+  EXPECT_LT(model.build_block(), 3s);
+  EXPECT_EQ(model.path_reset_count, 0);
+}
+
+TEST(FragmentPullerTest, test_datagram_path_if_only_connection_carries_payloads) {
+  PullModel model({.source_count = 8, .block_events = 1});
+  model.get_source(kStraggler).payload_drop_count = SIZE_MAX;
+  EXPECT_LT(model.build_block(), 1500ms);
+  for (int block = 0; block < 7; ++block) {
+    EXPECT_EQ(model.path_reset_count, 0);
+    EXPECT_LT(model.build_block(), 30ms);
+  }
+  EXPECT_EQ(model.path_reset_count, 1);
+}
+
+TEST(FragmentPullerTest, repeat_response_that_waits_in_backoff_of_connection_as_datagrams) {
+  PullModel model({.source_count = 2, .payload_size = 100'000, .block_events = 1});
+  for (int block = 0; block < 10; ++block) model.build_block();
+  model.get_source(0).frame_delay = 2s;
+  EXPECT_LT(model.build_block(), 400ms);
+  model.run_for(3s);  // The late response is discarded.
+  EXPECT_EQ(model.get_memory().get_used_bytes(), 0);
+  EXPECT_EQ(model.get_counters().discarded_fragments, 0);
+}
+
+TEST(FragmentPullerTest, repair_loss_promptly_after_useless_probe_in_large_farm) {
+  PullModel model({.source_count = 8, .block_events = 1});
+  model.set_filter_count(1500);
+  for (int block = 0; block < 100; ++block) model.build_block();
+  PullModel::Source& source = model.get_source(kStraggler);
+  source.response_delay = 10ms;
+  model.build_block();
+  model.run_for(20ms);
+  ASSERT_EQ(model.get_puller().get_counters().probes, 1);
+  source.response_delay = 0ms;
+  source.payload_drop_count = 1;
+  EXPECT_LT(model.build_block(), 30ms);
+}
+
 }  // namespace
 }  // namespace talvik

@@ -59,6 +59,10 @@ void PullModel::Source::send_datagrams(NodeId /*peer*/, MessageType type, ByteVi
 void PullModel::Source::send_packet(Frame frame, ByteView payload) {
   frame.peer = {Role::kReadout, id_};
   frame.payload_size = payload.size();
+  if (frame.datagram && !payload.empty() && payload_drop_count > 0) {
+    --payload_drop_count;
+    return;
+  }
   const Settings& path = model_.settings;
   const Time end_time = std::max(model_.port_idle_time_, model_.now_) +
                         from_seconds(static_cast<double>(payload.size() + kPacketOverhead) /

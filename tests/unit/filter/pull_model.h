@@ -38,6 +38,8 @@ class PullModel {
     EventNumber pending_from = UINT64_MAX;
     bool drops_datagrams = false;
     bool drops_frames = false;
+    /// The next datagrams with a payload that are dropped. Echoes still arrive.
+    size_t payload_drop_count = 0;
     bool overwrites_references = false;
     size_t sent_bytes = 0;  ///< Of payloads.
     size_t sent_message_count = 0;
@@ -93,6 +95,7 @@ class PullModel {
   size_t built_count = 0;
   /// Set by serve_only_backlog. Otherwise a missing fragment fails the test.
   std::optional<size_t> missing_fragment_count;
+  size_t path_reset_count = 0;
   size_t packet_count = 0;  ///< Toward the filter.
   size_t drop_count = 0;    ///< At the port.
 
@@ -108,7 +111,10 @@ class PullModel {
     std::optional<Duration> get_network_round_trip(NodeId /*peer*/) const override {
       return model_.settings.network_round_trip;
     }
-    void reset_datagram_path(NodeId peer) override { untested_paths_.insert(peer.index); }
+    void reset_datagram_path(NodeId peer) override {
+      untested_paths_.insert(peer.index);
+      ++model_.path_reset_count;
+    }
     void send_datagrams(NodeId peer, MessageType type, ByteView body,
                         std::span<const ByteView> payload) override;
     void disconnect(NodeId /*peer*/) override {}

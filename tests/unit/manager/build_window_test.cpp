@@ -47,6 +47,12 @@ TEST_F(BuildWindowTest, keep_the_queue_of_a_saturated_resource_short) {
   }
 }
 
+TEST_F(BuildWindowTest, shorten_the_queue_within_seconds_after_capacity_falls_to_a_tenth) {
+  run_farm(2s, [](double count) { return std::min(count / kBaseSeconds, 10'000.0); });
+  run_farm(7s, [](double count) { return std::min(count / kBaseSeconds, 1000.0); });
+  EXPECT_LT(window.get_size(), 4 * 1000 * kBaseSeconds);
+}
+
 TEST_F(BuildWindowTest, avoid_the_collapse_of_a_farm_that_slows_with_concurrency) {
   const auto get_rate = [](double count) {
     return std::min({count / kBaseSeconds, 10'000.0, 10'000 * 1500 / count});

@@ -28,6 +28,8 @@ class BuildTrace {
     return wait == wait_ ? now - wait_start_.value_or(now) : 0ns;
   }
   Duration get_total_time() const;
+  /// The source whose pull has taken longest. A straggler is asked first, so it is not the last.
+  SourceId get_slowest_source() const { return slowest_source_; }
   BuildWait find_longest_wait() const;
   /// The time of each wait, and the requests of the source that took longest, as key=value pairs.
   std::string format_details() const;

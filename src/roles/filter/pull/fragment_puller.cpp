@@ -306,10 +306,7 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
   SourcePull& pull = request.pull;
   // No range says how much of a response its connection delivered before it closed.
   if (!request.is_datagram && !discard_response(*attempt, pull)) return;
-  if (request.is_datagram && pull.loss_count == kMaxDatagramFailureCount) {
-    pull.needs_connection = true;
-    transport_.reset_datagram_path(layout_.get_peer(pull.source));  // Its MTU may have fallen.
-  }
+  pull.needs_connection |= pull.loss_count >= kMaxDatagramLossCount;
   add_unsent_pull(attempt->pull, std::move(pull));
 }
 
@@ -516,6 +513,7 @@ bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_byt
       round_trip >= kMinDatagramRoundTrip || window_.has_recent_loss(now) || sample_bytes_ > 0;
   const bool prefers_datagram =
       pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
+      tracker_.is_congested(pull.source) ||
       (is_path_eligible && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));
   return prefers_datagram && max_datagram_response_ > 0 && !pull.needs_connection &&
          !pull.needs_copy && transport_.check_datagram_path(layout_.get_peer(pull.source), now);

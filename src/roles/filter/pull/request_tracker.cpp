@@ -12,10 +12,19 @@ namespace {
 constexpr Duration kMaxProbeInterval = 100ms;
 // All filters together send one readout at most one useless probe in this time.
 constexpr Duration kFarmProbeInterval = 500us;
+// Apart from that, a request of this age gets one probe, so the farm's limit on builds bounds
+// those.
+constexpr Duration kFirstProbeAge = 25ms;
 // A channel is silent after this many unanswered probes, and this much longer than two responses
 // would take.
 constexpr uint32_t kSilenceProbeCount = 2;
 constexpr Duration kSilenceTime = 60ms;
+// A datagram path that stays silent for this many of the farm's probe intervals may be blocked.
+constexpr int kConnectionProbeDelayCount = 4;
+// A connection that receives nothing for this much longer than two echoes take is in its backoff.
+constexpr Duration kMaxStallTime = 200ms;
+// Random losses are rarer.
+constexpr double kCongestedLostShare = 0.2;
 
 Delivery get_delivery(bool is_datagram) {
   return is_datagram ? Delivery::kDatagram : Delivery::kCopy;
@@ -81,6 +90,10 @@ void RequestTracker::handle_disconnect(SourceId source) {
 bool RequestTracker::is_reachable(SourceId source) const {
   const Link& link = links_[source];
   return link.is_connected && std::ranges::none_of(link.channels, &Channel::is_silent);
+}
+
+bool RequestTracker::is_congested(SourceId source) const {
+  return links_[source].lost_share.get_value() > kCongestedLostShare;
 }
 
 const PullRequest* RequestTracker::find_oldest_request_if(const auto& predicate) const {
@@ -198,13 +211,16 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   Link& link = links_[frame.peer.index];
   if (!frame.datagram) {
     link.receiver.reset();
-    links_[layout_.get_peer(frame.peer.index).index].echo_end_id.reset();
+    links_[layout_.get_peer(frame.peer.index).index].stall.reset();
   }
   Entry* entry = find_entry(frame, response);
   if (entry == nullptr) return true;
   if (!is_valid_answer(frame, response, entry->request)) return false;
   stall_time_.reset();
-  if (frame.datagram) link.part_size = std::max(link.part_size, frame.payload_size);
+  if (frame.datagram) {
+    link.part_size = std::max(link.part_size, frame.payload_size);
+    link.black_hole.handle_datagram(frame);
+  }
   if (entry->received_size == 0) entry->first_byte_time = now;
   entry->received_size += frame.payload_size;
   window_.handle_arrival(entry->request.share, frame.payload_size);
@@ -214,10 +230,14 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
     pull.response.size = 0;
   } else if (!frame.datagram) {
     pull.response.verified_size = frame.verified_size;
+    if (pull.loss_count >= kMaxDatagramLossCount &&
+        link.black_hole.handle_fallback(frame.payload_size, entry->is_overtaken))
+      transport_.reset_datagram_path(layout_.get_peer(frame.peer.index));
     record_response_time(*entry, response, now);
   } else if (!add_datagram(*entry, frame, response, now)) {
     return true;
   }
+  link.lost_share.add_sample(0);
   listener_.handle_answer(remove_entry(link, entry - link.entries.data()), response, now);
   return true;
 }
@@ -264,7 +284,6 @@ void RequestTracker::record_response_time(Entry& entry, const FragmentResponse& 
 void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time now) {
   Link& link = links_[frame.peer.index];
   const NodeId readout = layout_.get_peer(frame.peer.index);
-  std::optional<RequestId>& echo_end_id = links_[readout.index].echo_end_id;
   // The connection carries what the datagram path does not.
   const bool is_path_broken = link.channels[1].is_silent;
   if (is_path_broken) {
@@ -272,6 +291,8 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     link.channels[1] = {};
     listener_.handle_reachability_change();
   }
+  if (const auto probe = std::exchange(link.timed_probe, {}); probe && probe->id == echo.id)
+    link.echo_time = now - probe->send_time;
   const uint64_t lost_count = counters_.lost_requests;
   for (size_t index = link.entries.size(); index-- > 0;) {
     Entry& entry = link.entries[index];
@@ -282,36 +303,62 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     // A response that has begun may be arriving in the attempt's memory.
     const bool should_repeat = is_waiting && listener_.needs_only_appended_sources(request) &&
                                request.pull.response.size == 0;
-    if (!request.is_datagram && frame.datagram && !is_waiting) {
-      if (!echo_end_id) echo_end_id = next_id_;
-      if (echo.id >= echo_end_id) {
-        window_.get_path().record_event(PathEvent::kOverflow, now);
-        listener_.handle_stalled_connection();
-      }
-    }
-    if (request.is_datagram && frame.datagram && !is_waiting) {
+    const bool is_overtaken = frame.datagram && !is_waiting;
+    if (is_overtaken && request.is_datagram) {
       record_loss(link, entry, now);
+    } else if (is_overtaken && check_stall(entry, echo, now)) {
+      ++counters_.lost_requests;
+      ++request.pull.trace.loss_count;
+      link.lost_share.add_sample(1, 2);
+      link.black_hole = {};
+      request.pull.loss_count = 0;
+      request.pull.needs_connection = false;
+      request.pull.response = {};  // The connection may still write to its memory.
     } else if (!should_repeat && !(request.is_datagram && is_path_broken) &&
                !request.attempt.expired()) {
       continue;
     }
     listener_.handle_lost_request(remove_entry(link, index));
   }
-  if (counters_.lost_requests == lost_count) return;
-  budget_.handle_useful_probe();
-  if (std::exchange(link.next_probe_time, {}) <= now) return;
+  bool has_gained_probe = false;
+  if (counters_.lost_requests > lost_count) {
+    budget_.handle_useful_probe();
+    link.black_hole.handle_loss();
+    has_gained_probe = std::exchange(link.next_probe_time, {}) > now;
+  }
   for (Entry& entry : link.entries) {
-    if (entry.is_late) set_deadline(entry, now);
+    if (entry.is_late && (has_gained_probe || !entry.is_probed)) set_deadline(entry, now);
   }
 }
 
-void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
+// `echo` has overtaken the response to `entry` on the connection. Returns true if datagrams should
+// replace that response.
+bool RequestTracker::check_stall(Entry& entry, const PullEcho& echo, Time now) {
+  const PullRequest& request = entry.request;
+  const NodeId readout = layout_.get_peer(request.pull.source);
+  entry.is_overtaken = true;
+  std::optional<Stall>& stall = links_[readout.index].stall;
+  if (!stall) stall = {next_id_, now};
+  if (echo.id < stall->end_id) return false;
+  window_.get_path().record_event(PathEvent::kOverflow, now);
+  listener_.handle_stalled_connection();
+  const Time progress_time = std::max(
+      {stall->start_time, entry.send_time, transport_.get_payload_progress_time(readout, now)});
+  // An exclusive attempt may have no memory for a second response.
+  const std::shared_ptr<Attempt> attempt = request.attempt.lock();
+  return now - progress_time > kMaxStallTime + 2 * links_[request.pull.source].echo_time &&
+         attempt && !attempt->is_exclusive && !request.pull.needs_copy &&
+         transport_.check_datagram_path(readout, now);
+}
+
+void RequestTracker::record_loss(Link& link, Entry& entry, Time now) {
   SourcePull& pull = entry.request.pull;
   const PullWindow::Share& share = entry.request.share;
   ++pull.trace.loss_count;
   ++counters_.lost_requests;
   if (entry.received_size == 0) {
-    ++pull.loss_count;
+    pull.loss_count = std::max(pull.loss_count, link.black_hole.get_loss_count()) + 1;
+    link.lost_share.add_sample(1);
     return window_.handle_loss(share, share.bytes, false, now);
   }
   pull.loss_count = 0;
@@ -320,7 +367,10 @@ void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
     return std::min(range.end, entry.requested_end) > range.begin + 2 * link.part_size;
   });
   if (is_burst) window_.get_path().record_event(PathEvent::kOverflow, now);
-  window_.handle_loss(share, count_bytes(ranges, entry.requested_end), is_burst, now);
+  const size_t lost_size = count_bytes(ranges, entry.requested_end);
+  link.lost_share.add_sample(static_cast<double>(lost_size) /
+                             static_cast<double>(lost_size + entry.received_size));
+  window_.handle_loss(share, lost_size, is_burst, now);
 }
 
 PullRequest RequestTracker::remove_entry(Link& link, size_t index) {
@@ -373,8 +423,6 @@ void RequestTracker::check_timeouts(Time now) {
 // Also marks the requests that have become late.
 std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now) {
   std::vector<DueSource> due_sources;
-  // Where packets are lost, so are probes, and a second one need not wait.
-  const Duration advance = window_.has_recent_loss(now) ? min_probe_interval_ : 0ns;
   for (Link& link : links_) {
     Time deadline = kNever;
     for (Entry& entry : link.entries) {
@@ -384,7 +432,10 @@ std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now
         entry.deadline = std::max(entry.deadline, entry.send_time + timeout);
         if (entry.deadline <= now) mark_late(entry);
       }
-      if (entry.is_late) entry.deadline = std::max(entry.deadline, link.next_probe_time - advance);
+      const Time probe_time =
+          entry.is_probed || link.timed_probe ? kNever : entry.send_time + kFirstProbeAge;
+      if (entry.is_late)
+        entry.deadline = std::max(entry.deadline, std::min(probe_time, link.next_probe_time));
       deadline = std::min(deadline, entry.deadline);
     }
     if (deadline <= now) due_sources.push_back({deadline, link.entries[0].request.pull.source});
@@ -400,13 +451,18 @@ void RequestTracker::probe_source(SourceId source, Time now) {
           link.entries,
           [](const Entry& entry) { return entry.is_late && entry.request.is_datagram; }) ||
       transport_.check_datagram_path(layout_.get_peer(source), now);
+  if (!link.timed_probe) link.timed_probe = {next_id_, now};
   probe_channel(source, uses_datagram, now);
-  link.next_probe_time = std::max(link.next_probe_time, now) + min_probe_interval_;
   const Channel& channel = link.channels[uses_datagram ? 1 : 0];
+  // Where packets are lost, so are probes. The source's own answers then pace them.
+  const bool is_repairing = window_.has_recent_loss(now) && !channel.is_silent;
+  const Duration repair_interval = std::max(kFirstProbeAge, 2 * link.echo_time);
+  link.next_probe_time =
+      now + std::min(min_probe_interval_, is_repairing ? repair_interval : Duration::max());
   // On the connection, a probe reveals a readout that has restarted or closed it. A readout serves
   // its connections ahead of a backlog of datagrams, which grows with the farm.
   if (uses_datagram && channel.is_silent &&
-      now >= channel.silence_time + kMaxDatagramFailureCount * min_probe_interval_) {
+      now >= channel.silence_time + kConnectionProbeDelayCount * min_probe_interval_) {
     send_probe(source, false);
   }
   const Duration max_interval = channel.is_silent
@@ -415,6 +471,7 @@ void RequestTracker::probe_source(SourceId source, Time now) {
   for (Entry& entry : link.entries) {
     if (!entry.is_late) continue;  // One probe serves all the late requests.
     ++entry.request.pull.trace.probe_count;
+    entry.is_probed = true;
     entry.deadline = now + std::max(std::min(now - entry.send_time, max_interval),
                                     latency_.get_timeout(source) + kTimerResolution);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/filter/attempt.h"
+#include "roles/filter/pull/black_hole_detector.h"
 #include "roles/filter/pull/probe_budget.h"
 #include "roles/filter/pull/pull_window.h"
 #include "roles/filter/pull/readout_layout.h"
@@ -8,10 +9,6 @@
 #include "wire/pull_messages.h"
 
 namespace talvik {
-
-/// After this many unanswered datagram requests or probe intervals, the filter tries the
-/// connection.
-inline constexpr uint8_t kMaxDatagramFailureCount = 4;
 
 /// One request of an attempt to one source.
 struct PullRequest {
@@ -30,7 +27,7 @@ struct PullRequest {
 /// A request is late after its source's timeout. It then leaves the window, and its readout gets
 /// probes at doubling intervals, as far as the budget allows. Only a later datagram that overtakes
 /// its response, or a closed connection, makes it lost; so no delay, however long, makes a readout
-/// send anything twice.
+/// send anything twice. A response on the connection is lost if datagrams keep overtaking it.
 class RequestTracker {
  public:
   class Listener {
@@ -66,6 +63,9 @@ class RequestTracker {
   /// False if the source is disconnected, or has left its probes unanswered for much longer than
   /// its last response took.
   bool is_reachable(SourceId source) const;
+  /// True if many of the latest responses of `source` were lost. A further one on the connection
+  /// would then wait in TCP's backoff.
+  bool is_congested(SourceId source) const;
   /// True if a response on the connection to `source` has begun, and so holds an attempt's memory.
   bool is_receiving(SourceId source) const { return links_[source].receiver != nullptr; }
   /// Returns the oldest outstanding request of `attempt`, or null.
@@ -96,6 +96,8 @@ class RequestTracker {
     Duration paused_time{};  // At `send_time`.
     Time deadline;
     bool is_late = false;
+    bool is_probed = false;
+    bool is_overtaken = false;   // By an echo, on the connection.
     uint32_t requested_end = 0;  // Of the last range of a datagram request.
     uint32_t received_end = 0;   // The highest of its datagrams.
     size_t received_size = 0;
@@ -107,14 +109,25 @@ class RequestTracker {
     Time silence_time;
     bool is_silent = false;
   };
+  struct Probe {
+    RequestId id = 0;
+    Time send_time;
+  };
+  /// An echo has overtaken a response, and the connection has been silent since.
+  struct Stall {
+    RequestId end_id = 0;  // `next_id_` at `start_time`.
+    Time start_time;
+  };
   struct Link {
     std::vector<Entry> entries;  // Ordered by id.
     bool is_connected = false;
     size_t part_size = 0;  // The largest payload of one datagram.
     Time next_probe_time;
-    // `next_id_` when an echo first overtook a response, if the connection has been silent since.
-    // Only the first source of a process has it.
-    std::optional<RequestId> echo_end_id;
+    std::optional<Probe> timed_probe;  // The first since the last echo.
+    Duration echo_time{};              // Of the last timed probe that was answered.
+    BlackHoleDetector black_hole;
+    MovingAverage lost_share{8};        // Of the latest responses.
+    std::optional<Stall> stall;         // Only the first source of a process has it.
     Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
     std::shared_ptr<Attempt> receiver;  // Owns the payload that arrives on the connection.
@@ -131,7 +144,8 @@ class RequestTracker {
   bool add_datagram(Entry& entry, const Frame& frame, const FragmentResponse& response, Time now);
   void record_response_time(Entry& entry, const FragmentResponse& response, Time now);
   void handle_echo(const Frame& frame, const PullEcho& echo, Time now);
-  void record_loss(const Link& link, Entry& entry, Time now);
+  bool check_stall(Entry& entry, const PullEcho& echo, Time now);
+  void record_loss(Link& link, Entry& entry, Time now);
   PullRequest remove_entry(Link& link, size_t index);
   void set_deadline(Entry& entry, Time deadline);
   void detect_pause(Time now);

@@ -338,8 +338,11 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
     const FilterTable& table = inputs_.scheduler.get_filters();
     const FilterLoad& load = table.get_total_load();
     if (2 * load.unbuilt_event_count > load.count_events() &&
-        build_seconds > to_seconds(table.get_model().get_round_trip()))
-      return BusyCause::kBuild;
+        build_seconds > to_seconds(table.get_model().get_round_trip())) {
+      const auto source = inputs_.scheduler.get_timer().get_last_sources().find_usual_source();
+      return source && readouts_.required_count > 1 ? BusyCause{BusyCause::kReadoutLag, *source}
+                                                    : BusyCause::kBuild;
+    }
     return std::nullopt;
   }
   // Without a source the trigger has no credit, although no buffer is full.

@@ -43,6 +43,8 @@ class BottleneckMonitor {
   BusyCause find_stall_cause() const;
   /// How much later than the other readouts `source` answers the filters.
   Duration get_response_lag(SourceId source) const;
+  /// Of the busiest readout's thread.
+  double get_readout_utilization() const { return readouts_.thread_utilization.get_value(); }
   NodeLoad get_manager_load() const { return load_meter_.get_load(); }
   /// The time since the manager became active, or its process last stood still.
   Duration get_running_time(Time now) const;

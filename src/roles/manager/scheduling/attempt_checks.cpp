@@ -121,11 +121,19 @@ bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
   const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
                                   state.report_send_time) -
                        std::max(attempt.start_time, source_outage_time_);
+  const FarmModel& model = filters_.get_model();
   attempt.usual_build_time =
-      std::max({attempt.usual_build_time, filters_.get_model().get_build_time(),
+      std::max({attempt.usual_build_time, model.get_build_time(),
                 filters_.get_pools().get_build_costs(filter).get_build_time()});
-  const Duration usual_time = attempt.usual_build_time + filters_.get_model().get_round_trip();
-  Duration extra_time = get_backoff(attempt) + kBuildTimeoutFactor * usual_time;
+  const Duration usual_time = attempt.usual_build_time + model.get_round_trip();
+  // The first attempts of an overload have young events, and at first only fast builds have ended.
+  const Duration queue_time = std::min(
+      config_.latency_limit,
+      model.get_event_time(filters_.get_total_load().unbuilt_event_count - attempt.events.count));
+  const Duration backoff = model.get_build_time() > config_.latency_limit
+                               ? kMaxExtraTime
+                               : std::max(get_backoff(attempt), 2 * queue_time);
+  Duration extra_time = backoff + kBuildTimeoutFactor * usual_time;
   if (const auto peer = state.status.blocked_on; peer && peer->role == Role::kReadout) {
     if (!is_responsive(*peer)) return false;
     extra_time = std::min(extra_time, kMaxExtraTime);

@@ -87,8 +87,11 @@ double FarmModel::get_min_block_size(const BlockTarget& target) const {
       std::max(event_load / kBlockMessageLoad,
                event_rate_.get_value() /
                    (target.filter_count > 1 ? kPooledRequestRate : kNegligibleRequestRate));
-  return std::max(std::min<double>(cheap_size, target.slot_count),
-                  event_load / kMaxBlockMessageLoad);
+  const double max_queue_size =
+      target.slot_count * to_seconds(get_max_queue_time()) / target.selection.get_mean();
+  return std::max({std::min<double>(cheap_size, target.slot_count),
+                   event_load / kMaxBlockMessageLoad,
+                   std::min(readout_block_size_, max_queue_size)});
 }
 
 // The largest block whose transfer takes at most `budget` longer than that of a single event.

@@ -26,9 +26,11 @@ void BuildWindow::add_build(uint32_t event_count, Duration build_time, Load unbu
   // Builds that share a queue end together, which must not look like a high rate.
   const double rate = round.event_count / std::max({seconds, base_seconds, to_seconds(build_time)});
   if (round.build_count >= round.min_build_count && seconds >= base_seconds) {
-    update_probe({round.unbuilt_sum / static_cast<double>(round.build_count), rate},
-                 kTolerance * round.unbuilt_sum >= round.size_sum);
-    rate_ /= kTolerance;
+    const bool was_full = kTolerance * round.unbuilt_sum >= round.size_sum;
+    update_probe({round.unbuilt_sum / static_cast<double>(round.build_count), rate}, was_full);
+    // The rate of a full window is the capacity. A stall lowers that of only one round.
+    const double previous_rate = std::exchange(round_rate_, rate);
+    rate_ = std::min(rate_ / kTolerance, was_full ? previous_rate : rate_);
     round = next_round;
   }
   rate_ = std::max(rate_, rate);

@@ -52,7 +52,8 @@ class BuildWindow {
 
   double max_queue_seconds_;
   std::optional<Round> round_;
-  double rate_ = 0;  // The recent peak of the events built per second.
+  double rate_ = 0;        // The recent peak of the events built per second.
+  double round_rate_ = 0;  // That of the last round.
   double min_size_ = 0;
   double probed_size_ = 0;
   std::optional<Measurement> previous_;  // Before the last step, while the window stays full.

@@ -46,6 +46,7 @@ LateEvent split_latency(EventNumber event, Duration trigger_time, const Reported
 
 void EventTimer::add_event(EventNumber event, const ReportedTimes& times) {
   add_event(event, times.slot.selection);
+  last_sources_.add_attempt(times.attempt);
   if (const std::optional<Duration> time = clock_.get_triggers().find_time(event))
     pending_events_.push_back({event, *time, times});
 }

@@ -3,7 +3,7 @@
 #include "base/latency_histogram.h"
 #include "ledger/ledger_state.h"
 #include "roles/manager/run_control/run_clock.h"
-#include "wire/filter_messages.h"
+#include "roles/manager/scheduling/last_source_window.h"
 
 namespace talvik {
 
@@ -31,6 +31,7 @@ class EventTimer {
   void collect_records(std::vector<LedgerRecord>& records, Time now);
   /// Of the latest record, unless that is old.
   Quantiles get_recent_overhead(Time now) const;
+  const LastSourceWindow& get_last_sources() const { return last_sources_; }
 
  private:
   // In an overload every event is late, so a token bucket limits LateEvents to 0.5% of the bytes of
@@ -54,6 +55,7 @@ class EventTimer {
   size_t token_count_ = kMaxTokenCount;
   Time record_time_;
   Quantiles recent_overhead_;
+  LastSourceWindow last_sources_;
 };
 
 }  // namespace talvik

@@ -19,6 +19,10 @@ constexpr int64_t kMinFarmBuildCount = 4;
 constexpr double kMinBuildQueueShare = 0.25;
 // A queue of reports also drops some. Four losses in a row delay one by this many round trips.
 constexpr double kRetransmissionFactor = 16;
+constexpr double kReadoutSaturation = 0.85;
+// With more events or bytes in a response, its request is a negligible part of a readout's work.
+constexpr double kMaxReadoutBlockSize = 256;
+constexpr double kMaxReadoutResponseBytes = 256e3;
 constexpr Duration kMinReportInterval = 2ms;
 
 }  // namespace
@@ -95,6 +99,21 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
   sustained_request_queue_seconds_.add_sample(
       std::max(standing_seconds, kMinBudgetShare * limit_seconds_), now);
   return seconds - queue_seconds;
+}
+
+// A filter waits for a slow readout before its transfer begins, so no transfer time shows the queue
+// of a saturated one. The farm's fewest builds must still end within the latency limit.
+void FarmModel::add_readout_load(double utilization, size_t source_count, Duration interval) {
+  const double factor = std::exp2(std::min(to_seconds(interval) / limit_seconds_, 1.0));
+  if (utilization <= kReadoutSaturation || to_seconds(get_build_time()) <= get_queue_allowance()) {
+    readout_block_size_ /= factor;
+    return;
+  }
+  readout_block_size_ = std::min(
+      {factor * std::max<double>(readout_block_size_, latest_block_size_), kMaxReadoutBlockSize,
+       kMaxReadoutResponseBytes * static_cast<double>(source_count) /
+           std::max(event_bytes_.get_value(), 1.0),
+       event_rate_.get_value() * limit_seconds_ / kMinFarmBuildCount});
 }
 
 // A long selection keeps many filters warm, so as many builds need no cold filter.

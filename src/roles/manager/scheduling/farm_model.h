@@ -47,6 +47,9 @@ class FarmModel {
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
   void set_message_cost(Duration message_cost, int64_t busy_filter_count, bool is_pooling);
 
+  /// The busiest of `source_count` readouts had `utilization` of its thread during `interval`.
+  void add_readout_load(double utilization, size_t source_count, Duration interval);
+
   /// Returns the transfer time without the queue that single events are meeting too, so that a
   /// saturated readout makes no filter look slow.
   double subtract_common_queue(const BuildTimes& times) const;
@@ -60,6 +63,10 @@ class FarmModel {
   uint64_t get_built_event_bytes() const { return static_cast<uint64_t>(event_bytes_.get_value()); }
   /// The mean time by which transfers outlast an uncontended one.
   double get_transfer_queue_seconds() const { return transfer_queue_seconds_.get_value(); }
+  /// The time in which `event_count` events become available.
+  Duration get_event_time(int64_t event_count) const {
+    return from_seconds(static_cast<double>(event_count) / std::max(event_rate_.get_value(), 1.0));
+  }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
   /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;
@@ -77,6 +84,8 @@ class FarmModel {
   /// larger.
   double get_block_size(const BlockTarget& target, Duration extra_budget,
                         uint64_t event_bytes) const;
+  /// The smallest block that a saturated readout can afford. It tends to 0 while there is none.
+  double get_readout_block_size() const { return readout_block_size_; }
   /// True if sharing slots saves more time than the second transfer of each event costs.
   /// `is_pooling` is the previous answer.
   bool should_pool(const FarmShape& farm, bool is_pooling) const;
@@ -131,6 +140,7 @@ class FarmModel {
   std::array<double, 2> probe_seconds_{};  // Of the last two single events.
   uint64_t block_count_ = 0;
   uint32_t latest_block_size_ = 0;
+  double readout_block_size_ = 0;
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
   MovingAverage event_bytes_{kSampleWindow};
   BuildWindow build_window_;
