@@ -227,7 +227,7 @@ class Checker:
         return next(values for first, values in reversed(self.prescales[key[0]]) if first <= key[1])
 
     def find_verdicts(self, key):
-        """Returns the pairs of calls that can give the outcome: one its paths, and one its products.
+        """Returns the pairs of calls that can give the paths and the products of the outcome.
 
         The second is a call of the outcome's filter. The first is the same call, or an earlier one
         that has kept the event. Then `selection_error` says that the second omits a kept path.
