@@ -14,7 +14,6 @@ namespace {
 
 constexpr int kReceiveBufferSize = 512 << 10;  // Holds a status and its continuations.
 constexpr int kMaxUnansweredPings = 3;
-constexpr int kMaxUnexecutedCommands = 100;  // The host sends one each millisecond.
 constexpr int kFirstPingTimeoutMs = 500;
 
 std::optional<Operation> find_operation(uint32_t transition_kind) {
@@ -99,9 +98,8 @@ class UdpTrigger {
   int read_counters(talvik_trigger_counters& counters, int64_t /*now_ns*/) {
     receive_statuses();
     if (result_ == TALVIK_NO_RUN) return result_;
-    // The host takes new counters as a sign that its credits are in force.
-    if (!counters_ || unexecuted_count_ > kMaxUnexecutedCommands) return TALVIK_PENDING;
-    counters = *counters_;
+    if (!counters_) return TALVIK_PENDING;
+    counters = *std::exchange(counters_, std::nullopt);
     return TALVIK_OK;
   }
 
@@ -137,7 +135,6 @@ class UdpTrigger {
 
   void send_command() {
     ++command_.serial;
-    ++unexecuted_count_;
     socket_.send_datagram(detector_, &command_, sizeof command_);
   }
 
@@ -166,7 +163,7 @@ class UdpTrigger {
     const bool follows_loss = status.serial == 0 && status.first_record > command_.next_record;
     if (is_reordered || follows_loss) return;
     if (status.serial != 0 && std::exchange(executed_serial_, status.serial) != status.serial)
-      unexecuted_count_ = 0;
+      is_new_serial_ = true;
     const uint64_t end_record = status.first_record + status.record_count;
     if (status.record_count > 0)
       command_.next_record = std::min(command_.next_record, status.next_event);
@@ -179,6 +176,8 @@ class UdpTrigger {
     }
     // Counters may be given only once every record that they count is here or lost.
     if (event < status.next_event) return;
+    // The host takes new counters as a sign that its credits are in force.
+    if (!std::exchange(is_new_serial_, false)) return;
     const int64_t block = status.time_ns / status.luminosity_block_ns;
     counters_ = {.struct_size = sizeof(talvik_trigger_counters),
                  .luminosity_block = static_cast<uint32_t>(block),
@@ -202,7 +201,7 @@ class UdpTrigger {
   uint64_t sequence_ = 0;           // Of the latest transition.
   uint64_t transition_serial_ = 0;  // Of its first command.
   uint64_t executed_serial_ = 0;    // Of the last status, which its continuations lack.
-  int64_t unexecuted_count_ = 0;    // The commands that were sent since that has changed.
+  bool is_new_serial_ = false;      // No counters were taken since that has changed.
   int result_ = TALVIK_PENDING;
   uint64_t highest_token_ = 0;
   int64_t previous_clock_ns_ = 0;  // Of the last status.

@@ -7,6 +7,9 @@
 namespace talvik {
 namespace {
 
+// A plug-in that gives its readings this often has delivered each grant in between.
+constexpr Duration kMaxReadingInterval = 10ms;
+
 void add_event(std::deque<EventNumber>& events, EventNumber event, size_t max_in_flight) {
   if (events.size() > max_in_flight) events.pop_front();
   events.push_back(event);
@@ -59,6 +62,9 @@ void TypeCredits::add_unknown_events(EventNumber end_event) {
 void TypeCredits::grant_credits(TriggerDevice& device, EventNumber released_below,
                                 Duration run_time, Time now) {
   is_software_ = device.is_software();
+  if (write_intervals_.empty() || run_time - write_intervals_.back().end > kCommandTimeout)
+    write_intervals_.push_back({run_time, run_time});
+  write_intervals_.back().end = std::max(write_intervals_.back().end, run_time);
   if (released_below != grants_.back().event)
     grants_.push_back({std::max(run_time, grants_.back().time), released_below});
   for (const LimitedType& type : types_) {
@@ -72,27 +78,52 @@ void TypeCredits::add_reading(TimeInterval reading,
                               std::span<const TimeInterval> inactive_intervals) {
   while (grants_.size() > 1 && grants_[1].time <= reading.start - kCommandTimeout)
     grants_.pop_front();
-  // Hardware that gives no reading has probably got no grant either. The readings may end up to
-  // kCommandTimeout after the grants.
-  if (!is_software_ && reading.end - reading.start > kCommandTimeout)
-    return add_dead_times(reading, grants_.front().event, inactive_intervals);
+  while (!write_intervals_.empty() && write_intervals_.front().end < reading.start)
+    write_intervals_.pop_front();
   auto grant = std::prev(std::ranges::upper_bound(grants_, reading.start, {}, &TimedEvent::time));
+  if (!is_software_ && reading.end - reading.start > kMaxReadingInterval)
+    return add_reading_gap(reading, grant->event, inactive_intervals);
   for (Duration start_time = reading.start; grant != grants_.end() && grant->time <= reading.end;
        ++grant) {
     const auto next = std::next(grant);
     const Duration end_time =
         next == grants_.end() ? reading.end : std::clamp(next->time, start_time, reading.end);
-    add_dead_times({std::exchange(start_time, end_time), end_time}, grant->event,
+    add_dead_times({std::exchange(start_time, end_time), end_time}, grant->event, false,
                    inactive_intervals);
   }
 }
 
-// One grant is in force throughout `interval`, so a type had credit until its last trigger in it.
+// Only a reading shows that hardware has got a grant. A later one than `released_below`, which was
+// written before `reading`, may have arrived at any time from its write on.
+void TypeCredits::add_reading_gap(TimeInterval reading, EventNumber released_below,
+                                  std::span<const TimeInterval> inactive_intervals) {
+  Duration write_time = reading.start;
+  if (reading.end - reading.start > kCommandTimeout) {
+    // The readings may end up to kCommandTimeout after the grants.
+    released_below = grants_.front().event;
+    write_time += kCommandTimeout;
+    // A process that hangs or is down writes nothing.
+    const auto writes =
+        std::ranges::lower_bound(write_intervals_, write_time, {}, &TimeInterval::end);
+    write_time = writes == write_intervals_.end()
+                     ? reading.end
+                     : std::clamp(writes->start, write_time, reading.end);
+    add_dead_times({reading.start, write_time}, released_below, false, inactive_intervals);
+  }
+  add_dead_times({write_time, reading.end}, released_below, true, inactive_intervals);
+}
+
+// If one grant is in force throughout `interval`, a type had credit until its last trigger in it.
+// With `may_get_grant`, a trigger beyond that grant shows credit only for its own instant.
 void TypeCredits::add_dead_times(TimeInterval interval, EventNumber released_below,
+                                 bool may_get_grant,
                                  std::span<const TimeInterval> inactive_intervals) {
   for (LimitedType& type : types_) {
     std::deque<TimedEvent>& releases = type.required_releases;
-    while (releases.size() > 1 && releases[1].time < interval.end) releases.pop_front();
+    while (releases.size() > 1 && releases[1].time < interval.end &&
+           (!may_get_grant || releases.front().event <= released_below)) {
+      releases.pop_front();
+    }
     const TimeInterval limited{std::max(interval.start, releases.front().time), interval.end};
     const Duration duration =
         limited.end - limited.start - sum_overlap(inactive_intervals, limited);

@@ -59,7 +59,9 @@ class TypeCredits {
     std::vector<TimeInterval> inactive_intervals;
   };
 
-  void add_dead_times(TimeInterval interval, EventNumber released_below,
+  void add_reading_gap(TimeInterval reading, EventNumber released_below,
+                       std::span<const TimeInterval> inactive_intervals);
+  void add_dead_times(TimeInterval interval, EventNumber released_below, bool may_get_grant,
                       std::span<const TimeInterval> inactive_intervals);
   void add_unknown_events(EventNumber end_event);
 
@@ -68,6 +70,8 @@ class TypeCredits {
   EventNumber end_event_ = 0;
   // Their `released_below`. The first one was in force kCommandTimeout before the last reading.
   std::deque<TimedEvent> grants_{TimedEvent{}};
+  // In which grant_credits was called without a long gap, from the last reading on.
+  std::deque<TimeInterval> write_intervals_;
   std::vector<TypeDeadTime> dead_times_;
   std::vector<LimitedInterval> pending_intervals_;  // Not yet in `dead_times_`.
   ReadingErrors errors_;

@@ -85,6 +85,38 @@ TEST(UdpTrigger, GiveNoCountersWhileCommandsAreLost) {
   wait_for_counters();
 }
 
+TEST(UdpTrigger, GiveOnlyCountersThatAcknowledgeNewCommand) {
+  const UdpSocket detector;
+  const uint16_t port = detector.bind_address(parse_address("127.0.0.1", 0));
+  const std::string parameters = nlohmann::json{{"port", port}}.dump();
+  UdpTrigger trigger(talvik_trigger_context{.parameters = parameters.c_str()});
+  talvik_trigger_counters counters{};
+  trigger.apply_transition({.kind = TALVIK_TRANSITION_RESUME,
+                            .sequence = 1,
+                            .fencing_token = 1,
+                            .run_id = 7,
+                            .counters = &counters},
+                           0);
+  sockaddr_in peer{};
+  Status status{.fencing_token = 1,
+                .serial = receive_command(detector, peer).serial,
+                .run_id = 7,
+                .luminosity_block_ns = 1000};
+  status.time_ns = status.clock_ns = 10;
+  detector.send_datagram(peer, &status, status.get_size());
+  // The unit reports a trigger, and has executed no further command.
+  status.time_ns = status.clock_ns = 20;
+  status.next_event = status.record_count = 1;
+  detector.send_datagram(peer, &status, status.get_size());
+  talvik_trigger_record record{};
+  for (int elapsed_ms = 0;
+       trigger.read_counters(counters, 0), trigger.read_records(&record, 1) == 0; ++elapsed_ms) {
+    ASSERT_LT(elapsed_ms, kTimeoutMs);
+    poll(nullptr, 0, 1);
+  }
+  EXPECT_EQ(counters.time_ns, 10);
+}
+
 TEST(UdpTrigger, AcknowledgeTransitionWhoseRecordsNeedContinuation) {
   const UdpSocket detector;
   const uint16_t port = detector.bind_address(parse_address("127.0.0.1", 0));
