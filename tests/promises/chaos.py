@@ -267,8 +267,12 @@ class Injector:
                 for entry in list(source.iterdir()):
                     entry.rename(target / entry.name)
             next_path.rename(old_path)
-            if (path / "identity").read_bytes() != (old_path / "identity").read_bytes():
+            label_path, old_label_path = path / "identity", old_path / "identity"
+            if label_path.read_bytes() != old_label_path.read_bytes():
                 self.cluster.format_disk(node, "--renew")
+            else:  # A rollback keeps the label's creation time, which is part of the disk's id.
+                old_label_path.replace(label_path)
+                shutil.copy(label_path, old_label_path)
         elif disk == "empty":
             shutil.rmtree(old_path, ignore_errors=True)
             if path.exists():
