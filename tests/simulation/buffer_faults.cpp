@@ -3,14 +3,17 @@
 namespace talvik::simulation {
 namespace {
 
-// Calls `handler(entry, fragment)` for each entry that lies within its chunk.
+// Calls `handler(entry, fragment, is_raw)` for each entry that lies within its chunk.
 void visit_fragments(MutableByteView memory, const BufferLayout& layout, const auto& handler) {
   for (size_t index = 0; index < layout.get_chunk_count() + BufferLayout::kSpillChunkCount;
        ++index) {
     const Chunk chunk = layout.create_chunk(memory, index);
+    const bool is_raw = index >= layout.get_chunk_count() &&
+                        (index - layout.get_chunk_count()) / BufferLayout::kSpillAreaChunkCount ==
+                            BufferLayout::kRawAreaIndex;
     for (Chunk::Entry& entry : chunk.get_entries()) {
       if (const MutableByteView fragment = chunk.find_fragment(entry); !fragment.empty())
-        handler(entry, fragment);
+        handler(entry, fragment, is_raw);
     }
   }
 }
@@ -27,26 +30,35 @@ void make_buffer_stale(MutableByteView memory, const BufferLayout& layout, Rando
   const size_t index = random.draw_below(fields.size() + 2);
   index < fields.size() ? ++*fields[index]
                         : ++(index == fields.size() ? header.layout.version : header.layout.source);
-  visit_fragments(memory, layout, [](const Chunk::Entry& /*entry*/, MutableByteView fragment) {
-    auto& fragment_header = *reinterpret_cast<FragmentHeader*>(fragment.data());
-    if (get_fragment_size(fragment_header.payload_size) != fragment.size()) return;
-    for (uint8_t& byte : fragment.subspan(sizeof fragment_header)) ++byte;
-    fragment_header.checksum = compute_fragment_checksum(fragment_header);
-  });
+  visit_fragments(memory, layout,
+                  [](const Chunk::Entry& /*entry*/, MutableByteView fragment, bool /*is_raw*/) {
+                    auto& fragment_header = *reinterpret_cast<FragmentHeader*>(fragment.data());
+                    if (get_fragment_size(fragment_header.payload_size) != fragment.size()) return;
+                    for (uint8_t& byte : fragment.subspan(sizeof fragment_header)) ++byte;
+                    fragment_header.checksum = compute_fragment_checksum(fragment_header);
+                  });
 }
 
-std::vector<EventNumber> damage_buffer(MutableByteView memory, const BufferLayout& layout,
-                                       bool damages_directories, Random& random) {
-  std::vector<EventNumber> events;
-  visit_fragments(memory, layout, [&](Chunk::Entry& entry, MutableByteView fragment) {
+BufferDamage damage_buffer(MutableByteView memory, const BufferLayout& layout,
+                           bool damages_directories, Random& random) {
+  BufferDamage damage;
+  visit_fragments(memory, layout, [&](Chunk::Entry& entry, MutableByteView fragment, bool is_raw) {
     if (random.draw_below(3) != 0) return;
-    events.push_back(entry.event);
+    // The entry of a raw fragment has no event number; see RawFragmentQueue.
+    if (!is_raw) damage.events.push_back(entry.event);
+    const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.data());
+    const FragmentHeader original = header;
     flip_bit(damages_directories && random.draw_below(2) == 0
                  ? MutableByteView(reinterpret_cast<uint8_t*>(&entry), sizeof entry)
                  : fragment,
              random);
+    if (is_raw &&
+        (header.source != original.source || header.trigger_time_ns != original.trigger_time_ns ||
+         header.payload_size != original.payload_size)) {
+      damage.raw_stamps_ns.push_back(original.trigger_time_ns);
+    }
   });
-  return events;
+  return damage;
 }
 
 }  // namespace talvik::simulation

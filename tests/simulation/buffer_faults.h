@@ -10,9 +10,15 @@ namespace talvik::simulation {
 /// and stamps, and get other payloads with valid checksums.
 void make_buffer_stale(MutableByteView memory, const BufferLayout& layout, Random& random);
 
-/// Flips bits in some fragments, and returns their events. With `damages_directories` it also
+struct BufferDamage {
+  std::vector<EventNumber> events;  ///< Of the damaged fragments that wait for their outcomes.
+  /// Of the raw fragments that have lost their source, stamp or size, and so their identity.
+  std::vector<int64_t> raw_stamps_ns;
+};
+
+/// Flips bits in some fragments. With `damages_directories` it also
 /// flips some in the directories, which can make any fragment unreachable.
-std::vector<EventNumber> damage_buffer(MutableByteView memory, const BufferLayout& layout,
-                                       bool damages_directories, Random& random);
+BufferDamage damage_buffer(MutableByteView memory, const BufferLayout& layout,
+                           bool damages_directories, Random& random);
 
 }  // namespace talvik::simulation

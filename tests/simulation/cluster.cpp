@@ -291,10 +291,12 @@ void Cluster::stop_readout(NodeId node, StopMode mode) {
   if (mode == StopMode::kKill || buffer.get_bytes().empty()) return;
   if (mode == StopMode::kDamagedBuffer) {
     const bool damages_directories = simulator_.draw_chance(0.3);
-    const std::vector<EventNumber> damaged_events =
+    const BufferDamage damage =
         damage_buffer(buffer.get_bytes(), layout, damages_directories, simulator_.get_random());
-    for (const EventNumber event : damaged_events)
+    for (const EventNumber event : damage.events)
       events.observe_buffer_loss(node.index, {event, event + 1});
+    for (const int64_t stamp_ns : damage.raw_stamps_ns)
+      events.observe_raw_loss(node.index, stamp_ns);
     if (!damages_directories) return;
   } else if (mode == StopMode::kStaleBuffer) {
     make_buffer_stale(buffer.get_bytes(), layout, simulator_.get_random());

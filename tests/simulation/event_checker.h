@@ -97,7 +97,7 @@ struct RunHistory {
   std::map<uint32_t, uint64_t> trigger_checksums;  // By luminosity block.
   std::vector<TriggerRestart> trigger_restarts;
   std::set<std::pair<uint32_t, std::string>> conditions;  ///< The recorded blocks and versions.
-  /// The source and the stamp of each fragment in a committed RawBatch.
+  /// The source and the stamp of each fragment in a committed RawBatch, or in observe_raw_loss.
   std::set<std::pair<SourceId, int64_t>> raw_fragments;
   /// The source and the number of each fragment from before the hardware started the run again.
   std::set<std::pair<SourceId, EventNumber>> stale_fragments;
@@ -153,6 +153,10 @@ class EventChecker final : public WorkloadObserver {
   void observe_readout_stop(SourceId source);
   /// The stopped readout's buffer has lost the fragments that carry the numbers `events`.
   void observe_buffer_loss(SourceId source, EventInterval events);
+  /// Likewise for the unsaved raw fragment with `stamp_ns`.
+  void observe_raw_loss(SourceId source, int64_t stamp_ns) {
+    runs_.back().raw_fragments.emplace(source, stamp_ns);
+  }
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_lost_start_time(RunNumber run) { runs_.at(run).has_lost_start_time = true; }
   /// The trigger's `disk` has replaced one that had `previous_files`.

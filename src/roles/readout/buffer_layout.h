@@ -29,6 +29,7 @@ struct BufferHeader {
 class BufferLayout {
  public:
   static constexpr size_t kSpillAreaCount = 3;
+  static constexpr size_t kRawAreaIndex = 2;
   static constexpr size_t kSpillAreaChunkCount = 16;
   /// Includes the backup chunk.
   static constexpr size_t kSpillChunkCount = kSpillAreaCount * kSpillAreaChunkCount + 1;
@@ -46,6 +47,11 @@ class BufferLayout {
 
   /// `memory` is 8-byte aligned, and has get_size() bytes.
   BufferHeader& get_header(MutableByteView memory) const;
+  /// See FragmentBuffer::get_verified_end. It is at the end of the backup chunk's directory, which
+  /// never has more than one entry.
+  EventNumber& get_verified_end(MutableByteView memory) const {
+    return *reinterpret_cast<EventNumber*>(memory.last(sizeof(EventNumber)).data());
+  }
   /// The chunks of the spill areas have the indices from get_chunk_count() on.
   Chunk create_chunk(MutableByteView memory, size_t index) const;
   /// For a copy of the one fragment that is being moved over itself.

@@ -28,7 +28,7 @@ ChunkPool::ChunkPool(MutableByteView memory, const BufferLayout& layout,
       base_count_(layout.get_base_size() / chunk_size_),
       spill_area_(memory, layout, 0),
       conflict_area_(memory, layout, 1),
-      raw_area_(memory, layout, 2),
+      raw_area_(memory, layout, BufferLayout::kRawAreaIndex),
       backup_chunk_(layout.create_backup_chunk(memory)) {
   for (size_t index = 0; index < layout.get_chunk_count(); ++index)
     chunks_.push_back({layout.create_chunk(memory, index)});
