@@ -208,6 +208,61 @@ TEST(SurplusCopyTest, probe_many_surplus_copies_concurrently) {
   for (const uint16_t node : {1, 2}) EXPECT_EQ(cluster.read_published(node).size(), kBatchCount);
 }
 
+// Each holder has the even events in a file of its own writes, and the odd ones in one of repairs.
+TEST(SurplusCopyTest, read_each_index_once_for_alternating_batches) {
+  constexpr EventNumber kBatchCount = 200;
+  StorageCluster cluster(
+      3, {.memory = 64 << 10, .reserved_space = 1 << 20, .segment_idle_time = 300ms});
+  cluster.commit(RunStart{.run = 1});
+  wait_until_settled(cluster);
+  std::map<uint16_t, Relocation> relocations{{1, {1, 0, 2}}, {2, {2, 0, 1}}};
+  for (EventNumber event = 0; event < kBatchCount; ++event) {
+    const BatchKey key{1, event, event + 1};
+    const NodePair nodes{0, static_cast<uint16_t>(1 + event % 2)};
+    for (const uint16_t node : nodes) ASSERT_TRUE(cluster.write_batch(node, key));
+    cluster.commit_outcome(key, nodes);
+    relocations.at(nodes[1]).batches.push_back(key);
+  }
+  wait_until_settled(cluster);
+  cluster.kill_node(0);
+  for (const auto& [node, relocation] : relocations) cluster.commit_relocation(relocation);
+  wait_until_settled(cluster);
+  size_t read_count = 0;
+  cluster.get_disk(1).inject_fault = [&](std::string_view operation, const std::string& path) {
+    read_count += operation == "read" && path.ends_with(".tve") ? 1 : 0;
+    return std::nullopt;
+  };
+  cluster.start_node(0);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.is_settled() && cluster.list_files(0, ".tve").empty(); }));
+  cluster.get_disk(1).inject_fault = nullptr;
+  EXPECT_LT(read_count, kBatchCount + kBatchCount / 2);  // Each batch is read once.
+}
+
+TEST(PublicationTest, share_directory_syncs_among_waiting_segments) {
+  constexpr EventNumber kSegmentCount = 64;
+  StorageCluster cluster(2, {.memory = 64 << 10, .reserved_space = 1 << 20, .segment_size = 1});
+  cluster.commit(RunStart{.run = 1});
+  wait_until_settled(cluster);
+  cluster.stalled_maintenance_node = 0;
+  for (EventNumber event = 0; event < kSegmentCount; ++event) {
+    const BatchKey key{1, event, event + 1};
+    for (const uint16_t node : {0, 1}) ASSERT_TRUE(cluster.write_batch(node, key));
+    cluster.commit_outcome(key, {0, 1});
+  }
+  cluster.run_for(1s);
+  size_t sync_count = 0;
+  cluster.get_disk(0).inject_fault = [&](std::string_view operation, const std::string& path) {
+    sync_count += operation == "sync_directory" && path.starts_with("events/") ? 1 : 0;
+    return std::nullopt;
+  };
+  cluster.stalled_maintenance_node.reset();
+  wait_until_settled(cluster);
+  cluster.get_disk(0).inject_fault = nullptr;
+  EXPECT_EQ(cluster.list_files(0, ".tve").size(), kSegmentCount);
+  EXPECT_LE(sync_count, kSegmentCount / 4);
+}
+
 TEST(RetiredNodeTest, hand_over_batches_whose_holders_are_both_retired) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     StorageCluster cluster(5, {.memory = 64 << 10, .reserved_space = 1 << 20}, seed);

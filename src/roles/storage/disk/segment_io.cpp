@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "roles/storage/disk/file_io.h"
 #include "wire/node.h"
@@ -358,16 +359,21 @@ void remove_redundant_quarantined_files(FileSystem& disk, RunNumber run) {
   }
 }
 
-void publish_segment(FileSystem& disk, RunNumber run, uint64_t segment_id,
-                     const std::vector<SegmentEntry>& entries) {
-  const std::string staging_path = get_staging_path(segment_id);
-  if (entries.empty()) return disk.remove_file(staging_path);
-  disk.create_directories(get_event_directory(run));
-  // The file is missing if an earlier attempt failed after the rename.
-  if (open_existing_file(disk, staging_path)) {
+void publish_segments(FileSystem& disk, RunNumber run, const StagedEntries& segments) {
+  bool has_entries = false;
+  for (const auto& [segment_id, entries] : segments) {
+    const std::string staging_path = get_staging_path(segment_id);
+    if (entries.empty()) {
+      disk.remove_file(staging_path);
+      continue;
+    }
+    if (!std::exchange(has_entries, true)) disk.create_directories(get_event_directory(run));
+    // The file is missing if an earlier attempt failed after the rename.
+    if (!open_existing_file(disk, staging_path)) continue;
     finish_segment(*disk.open_file(staging_path, OpenMode::kExisting), run, entries);
     add_segment(disk, staging_path, create_segment_path(run, segment_id, entries));
   }
+  if (!has_entries) return;
   disk.sync_directory(get_event_directory(run));
   disk.sync_directory(kStagingDirectory);
 }

@@ -77,9 +77,10 @@ void restore_quarantined_batches(FileSystem& disk, std::set<BatchKey> keys);
 /// intact published copy.
 void remove_redundant_quarantined_files(FileSystem& disk, RunNumber run);
 
-/// Publishes `entries` (sorted by offset, synced) of a staging segment, and discards the rest of
-/// it. May be repeated after a failure.
-void publish_segment(FileSystem& disk, RunNumber run, uint64_t segment_id,
-                     const std::vector<SegmentEntry>& entries);
+/// The synced batches to publish, sorted by offset, by the id of their staging segment.
+using StagedEntries = std::map<uint64_t, std::vector<SegmentEntry>>;
+/// Publishes `segments` of `run`, and discards the rest of their files. May be repeated after a
+/// failure.
+void publish_segments(FileSystem& disk, RunNumber run, const StagedEntries& segments);
 
 }  // namespace talvik::storage

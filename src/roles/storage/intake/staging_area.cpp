@@ -13,6 +13,9 @@ namespace {
 /// renamed. The delay avoids duplicates after a transient error.
 constexpr uint32_t kMaxBlockedPublicationCount = 10s / kRetryInterval;
 
+/// Each segment needs one sync, and the reads of repairs wait for the whole job.
+constexpr size_t kMaxPublicationGroupSize = 16;
+
 /// Repairs arrive back to back, so a short silence means that no more follow.
 constexpr Duration kRepairIdleTime = 100ms;
 
@@ -307,51 +310,92 @@ Time StagingArea::get_close_time(const Segment& segment) const {
   return std::min(segment.write_time + idle_time, segment.open_time + config.segment_max_age);
 }
 
-void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
-  std::vector<SegmentEntry> entries;
-  for (const BatchKey& key : segment.keys) {
-    // A repair may end after the deletion of the files that its batch would have shared.
-    const bool is_pruned = context_.get_pruning_ledger().is_pruned(key);
-    if (!is_pruned) entries.push_back(batches_.at(key).location.entry);
+bool StagingArea::must_quarantine(const Segment& segment) const {
+  return segment.last_protected_key &&
+         !context_.get_pruning_ledger().is_pruned(*segment.last_protected_key);
+}
+
+// Writes share their syncs, so publications that did not would fall behind them. A segment that has
+// failed goes alone, so that it holds up no other.
+std::vector<uint64_t> StagingArea::select_publication_group(
+    const std::vector<uint64_t>& segment_ids) const {
+  const Segment& first = segments_.at(segment_ids.front());
+  const auto can_share_job = [&](const Segment& segment) {
+    return segment.run == first.run && segment.failed_publication_count == 0 &&
+           !must_quarantine(segment);
+  };
+  if (!can_share_job(first)) return {segment_ids.front()};
+  std::vector<uint64_t> group;
+  for (const uint64_t segment_id : segment_ids) {
+    if (group.size() < kMaxPublicationGroupSize && can_share_job(segments_.at(segment_id)))
+      group.push_back(segment_id);
   }
-  std::ranges::sort(entries, {}, &SegmentEntry::offset);
-  const bool quarantines = segment.last_protected_key &&
-                           !context_.get_pruning_ledger().is_pruned(*segment.last_protected_key);
+  return group;
+}
+
+void StagingArea::submit_publication(const std::vector<uint64_t>& segment_ids) {
+  StagedEntries staged;
+  std::map<uint64_t, std::set<BatchKey>> duplicates;
+  for (const uint64_t segment_id : segment_ids) {
+    Segment& segment = segments_.at(segment_id);
+    std::vector<SegmentEntry>& entries = staged[segment_id];
+    for (const BatchKey& key : segment.keys) {
+      // A repair may end after the deletion of the files that its batch would have shared.
+      const bool is_pruned = context_.get_pruning_ledger().is_pruned(key);
+      if (!is_pruned) entries.push_back(batches_.at(key).location.entry);
+    }
+    std::ranges::sort(entries, {}, &SegmentEntry::offset);
+    if (segment.may_duplicate) duplicates[segment_id] = segment.keys;
+    segment.frozen = true;
+  }
+  const Segment& first = segments_.at(segment_ids.front());
+  const bool quarantines = must_quarantine(first);
   has_quarantined_file_ |= quarantines;
-  segment.frozen = true;
   job_running_ = true;
   submit_job(
       queue_,
-      [segment_id, entries, run = segment.run, quarantines,
-       skips_unreadable = segment.failed_publication_count >= kMaxBlockedPublicationCount,
-       duplicates = segment.may_duplicate ? segment.keys : std::set<BatchKey>{}](FileSystem& disk) {
+      [staged = std::move(staged), duplicates = std::move(duplicates), run = first.run, quarantines,
+       skips_unreadable =
+           first.failed_publication_count >= kMaxBlockedPublicationCount](FileSystem& disk) {
         if (quarantines) {
-          quarantine_segment(disk, segment_id);
+          quarantine_segment(disk, staged.begin()->first);
           return true;
         }
-        // After a failure that followed the rename, the published copy is the only one. The file
-        // may also have been deleted.
-        const bool found_damage = open_existing_file(disk, get_staging_path(segment_id))
-                                      ? remove_published_batches(disk, duplicates, skips_unreadable)
-                                      : !entries.empty();
-        publish_segment(disk, run, segment_id, entries);
+        bool found_damage = false;
+        std::set<BatchKey> keys;
+        for (const auto& [segment_id, entries] : staged) {
+          // After a failure that followed the rename, the published copy is the only one. The file
+          // may also have been deleted.
+          if (!open_existing_file(disk, get_staging_path(segment_id))) {
+            found_damage |= !entries.empty();
+          } else if (const auto own = duplicates.find(segment_id); own != duplicates.end()) {
+            keys.insert(own->second.begin(), own->second.end());
+          }
+        }
+        found_damage |= remove_published_batches(disk, keys, skips_unreadable);
+        publish_segments(disk, run, staged);
         return found_damage;
       },
-      [this, segment_id](std::optional<bool> found_damage, Time now) {
+      [this, segment_ids](std::optional<bool> found_damage, Time now) {
         job_running_ = false;
-        if (!found_damage) {
-          ++segments_.at(segment_id).failed_publication_count;
-          segments_.at(segment_id).retry_time = now + kRetryInterval;
-          return;
-        }
-        if (*found_damage) report_loss_();
-        const auto published = segments_.extract(segment_id);
-        for (const BatchKey& key : published.mapped().keys) {
-          const uint64_t size_bytes = batches_.extract(key).mapped().location.entry.size;
-          staged_bytes_ -= size_bytes;
-          published_bytes_ += size_bytes;
-        }
+        if (found_damage.value_or(false)) report_loss_();
+        for (const uint64_t segment_id : segment_ids)
+          finish_publication(segment_id, found_damage.has_value(), now);
       });
+}
+
+void StagingArea::finish_publication(uint64_t segment_id, bool has_succeeded, Time now) {
+  if (!has_succeeded) {
+    ++segments_.at(segment_id).failed_publication_count;
+    segments_.at(segment_id).retry_time = now + kRetryInterval;
+    return;
+  }
+  const auto published = segments_.extract(segment_id);
+  for (const BatchKey& key : published.mapped().keys) {
+    const uint64_t size_bytes = batches_.extract(key).mapped().location.entry.size;
+    staged_bytes_ -= size_bytes;
+    published_bytes_ += size_bytes;
+  }
 }
 
 Time StagingArea::advance(Time now) {
@@ -359,6 +403,7 @@ Time StagingArea::advance(Time now) {
   if (!loaded_ && !job_running_) load_segments();
   erase_losing_batches();
   Time wake_time = kNever;
+  std::vector<uint64_t> ready_ids;
   for (auto& [segment_id, segment] : segments_) {
     if (segment.open) {
       const Time close_time = get_close_time(segment);
@@ -369,9 +414,10 @@ Time StagingArea::advance(Time now) {
       wake_time = std::min(wake_time, segment.retry_time);
     } else if (!segment.open && segment.unsynced_count == 0 && segment.unplaced_keys.empty() &&
                !job_running_ && !(segment.has_gaps && keep_recovered_)) {
-      submit_publication(segment_id, segment);
+      ready_ids.push_back(segment_id);
     }
   }
+  if (!ready_ids.empty()) submit_publication(select_publication_group(ready_ids));
   return wake_time;
 }
 

@@ -111,7 +111,11 @@ class StagingArea {
   bool may_be_placed(const BatchKey& key) const;
   void erase_losing_batches();
   Time get_close_time(const Segment& segment) const;
-  void submit_publication(uint64_t segment_id, Segment& segment);
+  bool must_quarantine(const Segment& segment) const;
+  /// Returns the first of `segment_ids`, and those that can share its disk job.
+  std::vector<uint64_t> select_publication_group(const std::vector<uint64_t>& segment_ids) const;
+  void submit_publication(const std::vector<uint64_t>& segment_ids);
+  void finish_publication(uint64_t segment_id, bool has_succeeded, Time now);
 
   const Context& context_;
   SegmentWriter& writer_;

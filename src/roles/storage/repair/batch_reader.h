@@ -18,11 +18,14 @@ class BatchReader {
 
   void read(const BatchKey& key, Completion completion);
 
-  /// The segment of the previous read, which usually holds the next batch too.
   struct CachedSegment {
     SegmentPath path;
     std::map<BatchKey, SegmentEntry> entries;  ///< Outdated if the file has been rewritten.
   };
+
+  /// The segments of the latest reads, the newest first. Consecutive batches alternate between the
+  /// files of the write queues and of repairs.
+  using SegmentCache = std::deque<CachedSegment>;
 
   /// The argument is `std::nullopt` after a disk error.
   using ProbeCompletion = std::function<void(std::optional<bool>)>;
@@ -43,7 +46,7 @@ class BatchReader {
   DiskQueue& queue_;
   std::function<void()> report_loss_;
   // Used only on the maintenance queue.
-  std::shared_ptr<CachedSegment> cached_segment_ = std::make_shared<CachedSegment>();
+  std::shared_ptr<SegmentCache> cache_ = std::make_shared<SegmentCache>();
   std::deque<Probe> probes_;      // The first ones are in the running job, which exists if any do.
   bool has_failed_read_ = false;  ///< An index may then list a batch that cannot be read.
 };
