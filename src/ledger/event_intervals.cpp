@@ -24,6 +24,12 @@ bool add_intervals(std::vector<EventInterval>& intervals, std::span<const EventI
   return is_disjoint;
 }
 
+void remove_events_below(std::vector<EventInterval>& intervals, EventNumber end_event) {
+  intervals.erase(intervals.begin(),
+                  std::ranges::upper_bound(intervals, end_event, {}, &EventInterval::end));
+  if (!intervals.empty()) intervals.front().first = std::max(intervals.front().first, end_event);
+}
+
 bool intersects(std::span<const EventInterval> intervals, EventInterval events) {
   const auto next = std::ranges::upper_bound(intervals, events.first, {}, &EventInterval::end);
   return next != intervals.end() && next->first < events.end;

@@ -17,6 +17,9 @@ struct EventInterval {
 /// was in the set already, or is added twice.
 bool add_intervals(std::vector<EventInterval>& intervals, std::span<const EventInterval> added);
 
+/// Removes the events below `end_event` from the set `intervals`.
+void remove_events_below(std::vector<EventInterval>& intervals, EventNumber end_event);
+
 /// True if the set `intervals` holds any of `events`.
 bool intersects(std::span<const EventInterval> intervals, EventInterval events);
 

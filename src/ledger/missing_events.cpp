@@ -28,11 +28,7 @@ void MissingEventTable::add_outcome(const BlockOutcome& outcome, size_t max_inte
 
 void MissingEventTable::remove_below(SourceId source, EventNumber end_event) {
   const auto row = std::ranges::lower_bound(rows, source, {}, &Row::source);
-  if (row == rows.end() || row->source != source) return;
-  std::vector<EventInterval>& events = row->events;
-  events.erase(events.begin(),
-               std::ranges::upper_bound(events, end_event, {}, &EventInterval::end));
-  if (!events.empty()) events.front().first = std::max(events.front().first, end_event);
+  if (row != rows.end() && row->source == source) remove_events_below(row->events, end_event);
 }
 
 std::span<const EventInterval> MissingEventTable::get_events(SourceId source) const {

@@ -29,8 +29,10 @@ struct TriggerBatch {
   /// In a query: they tell the run from others with its number. See TriggerState::run_id.
   LedgerId ledger_id = 0;
   uint64_t run_id = 0;
+  /// In a query: the stamp of the event before `first_event`, if hardware has given a record of it.
+  std::optional<Duration> previous_time;
   TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin, types,
-                ledger_id, run_id)
+                ledger_id, run_id, previous_time)
 };
 
 /// Readout to trigger: its source has started the run and completed `resync_count` resyncs, and

@@ -36,17 +36,12 @@ void RawChecker::check_stop(RunNumber run) {
 
 void RawChecker::check_stopped_runs(const TriggerHardware* hardware) {
   for (const auto& [run, source, event] : std::exchange(unsaved_fragments_, {})) {
-    // An event without a record may have taken the fragment of a counter that lags. For an event
-    // that the source does not answer, see docs/known-issues.md.
+    // An event without a record may have taken the fragment of a counter that lags.
     const size_t lag =
         hardware != nullptr ? hardware->count_missed_triggers(source, run, event) : 0;
     const RunHistory& history = events_.get_history(run);
     const EventHistory& claimed = history.events.at(event - lag - history.first_event);
-    if (lag > 0 && (claimed.lacks_stamp || (!hardware->answered_types.empty() &&
-                                            !hardware->answered_types.at(source).contains(
-                                                claimed.trigger_type.value_or(0))))) {
-      continue;
-    }
+    if (lag > 0 && claimed.lacks_stamp) continue;
     simulator_.require(hardware != nullptr && hardware->is_fragment_faulty(source, run, event),
                        "lost fragment: run={} event={} lacks source={}, and no raw batch has it",
                        run, event, source);

@@ -1,6 +1,4 @@
 // A readout frees no fragment of an unmasked source unless its event or a raw batch has it.
-#include <gtest/gtest-spi.h>
-
 #include "format/segment_file.h"
 #include "simulation/hardware_fixture.h"
 
@@ -238,7 +236,7 @@ TEST_P(RawCreditRace, CommitRawBatchThatTakesLongerThanALuminosityBlock) {
   EXPECT_EQ(cluster->get_run().state, RunState::kRunning);
 }
 
-// Expected failure: each fragment has the number of an event that the source does not answer. That
+// Each fragment has the number of an event that the source does not answer. That
 // outcome does not lack the source, and the readout knows neither its type nor its stamp.
 TEST_P(RawCreditRace, SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements) {
   constexpr NodeId kPartialReadout{Role::kReadout, 2};
@@ -261,11 +259,36 @@ TEST_P(RawCreditRace, SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements
     for (const MissingRange& range : outcome.missing) {
       const EventNumber event = outcome.first_event + range.first_index;
       const std::pair fragment(range.source, get_hardware_run().trigger_times_ns.at(event));
-      lost_count +=
-          event != missed_event && !cluster->get_run().raw_fragments.contains(fragment) ? 1 : 0;
+      // An event without a record also lacks the sources that do not answer its type.
+      const bool has_fragment =
+          event != missed_event &&
+          get_hardware()
+              .answered_types.at(range.source)
+              .contains(cluster->get_run().events.at(event).trigger_type.value());
+      lost_count += has_fragment && !cluster->get_run().raw_fragments.contains(fragment) ? 1 : 0;
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(lost_count, 0);
+  EXPECT_FALSE(cluster->get_run().raw_fragments.empty());
+}
+
+// The new process has never known the triggers of the fragments that it finds.
+TEST_P(RawCreditRace, SaveUnverifiedFragmentsOfLaggingPartialSourceAfterCrash) {
+  constexpr NodeId kPartialReadout{Role::kReadout, 2};
+  start_cluster({"cluster.readouts=3", "trigger.rate=1kHz", "readout.buffer_size=200kB",
+                 "manager.source_timeout=3s"},
+                {.has_trigger_types = true}, HardwareSettings{});
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 5;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == kPartialReadout.index && event == missed_event;
+  };
+  cluster->get_network().block_link(kTriggerId, kPartialReadout);
+  simulator.run_for(500ms);
+  cluster->stop_node(kPartialReadout, StopMode::kKill);
+  cluster->get_network().unblock_link(kTriggerId, kPartialReadout);
+  cluster->start_node(kPartialReadout);
+  simulator.run_for(2s);
+  finish_test();
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, RawCreditRace, testing::Range<uint64_t>(0, 4));

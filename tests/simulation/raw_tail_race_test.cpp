@@ -207,34 +207,52 @@ TEST_P(RawTailRace, MarkCountAfterPowerLossWithEmptyTriggerDisk) {
   EXPECT_TRUE(finish_test().is_count_lower_bound);
 }
 
-TEST_P(RawTailRace, SaveTailOfNarrowCounters) {
-  start_hardware({"cluster.readouts=2", "manager.source_timeout=3s"});
-  get_hardware().faulty_sources = UINT64_MAX;
-  cluster->stop_node(kTriggerId, StopMode::kKill);
-  const EventNumber lost_event = get_hardware_run().get_next_event() + 50 + 100 * GetParam();
-  // With the increment below, source 1 loses a fragment and its counter stays right.
-  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
-    return source == 1 && event == lost_event;
-  };
-  get_faults().on_fragments = [=](SourceId source, const talvik_fragment_batch& batch,
-                                  size_t& count) {
-    for (FragmentHeader* header : std::span(batch.fragments, count)) {
-      if (source == 1 && header->event >= lost_event) ++header->event;
-      header->event = talvik_extend_counter(header->event, 8, 0, batch.reference_event);
-      header->checksum = compute_fragment_checksum(*header);
-    }
-  };
-  simulator.run_for(800ms);
-  get_hardware().lose_power();
-  cluster->start_node(kTriggerId);
-  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  const RunHistory& run = cluster->get_run();
-  EXPECT_GT(run.decided_below, lost_event);
-  ASSERT_GT(get_hardware_run().get_next_event(), run.decided_below + 512);
-  for (EventNumber event = run.decided_below; event < get_hardware_run().get_next_event(); ++event)
-    ASSERT_TRUE(run.raw_fragments.contains({1, get_hardware_run().trigger_times_ns[event]}));
-  get_faults() = {};
+class NarrowCounterRace : public RawTailRace {
+ protected:
+  /// Source 1, whose counter has 8 bits, misses a trigger while the trigger node is out. The
+  /// hardware then loses its power. Returns the missed event.
+  EventNumber run_outage(bool does_counter_lag) {
+    start_hardware({"cluster.readouts=2", "manager.source_timeout=3s"});
+    get_hardware().faulty_sources = UINT64_MAX;
+    cluster->stop_node(kTriggerId, StopMode::kKill);
+    const EventNumber lost_event = get_hardware_run().get_next_event() + 50 + 100 * GetParam();
+    get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+      return source == 1 && event == lost_event;
+    };
+    get_faults().on_fragments = [=](SourceId source, const talvik_fragment_batch& batch,
+                                    size_t& count) {
+      for (FragmentHeader* header : std::span(batch.fragments, count)) {
+        if (source == 1 && header->event >= lost_event && !does_counter_lag) ++header->event;
+        header->event = talvik_extend_counter(header->event, 8, 0, batch.reference_event);
+        header->checksum = compute_fragment_checksum(*header);
+      }
+    };
+    simulator.run_for(800ms);
+    get_hardware().lose_power();
+    cluster->start_node(kTriggerId);
+    wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+    get_faults() = {};
+    return lost_event;
+  }
+};
+
+TEST_P(NarrowCounterRace, CountAllEventsBeyondLostFragment) {
+  const EventNumber lost_event = run_outage(/*does_counter_lag=*/false);
+  ASSERT_GT(get_hardware_run().get_next_event(), lost_event + 512);
+  EXPECT_EQ(cluster->get_run().decided_below, get_hardware_run().get_next_event());
+  EXPECT_EQ(cluster->get_run().incomplete_count, 1);
 }
+
+TEST_P(NarrowCounterRace, SaveTailOfNarrowCounters) {
+  const EventNumber lost_event = run_outage(/*does_counter_lag=*/true);
+  const RunHistory& run = cluster->get_run();
+  EXPECT_EQ(run.decided_below, lost_event);
+  ASSERT_GT(get_hardware_run().get_next_event(), run.decided_below + 512);
+  for (EventNumber event = lost_event + 1; event < get_hardware_run().get_next_event(); ++event)
+    ASSERT_TRUE(run.raw_fragments.contains({1, get_hardware_run().trigger_times_ns[event]}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, NarrowCounterRace, testing::Range<uint64_t>(0, 4));
 
 // The second fragment would wait for the interval between two raw batches.
 TEST_P(RawTailRace, SaveRawFragmentsAtOnceBeforePlannedExit) {

@@ -33,6 +33,7 @@ EventInterval find_window(const ChunkPool& pool, const RecoveredFragments& check
 
 BufferRecovery::BufferRecovery(MutableByteView memory, const BufferLayout& layout, SourceId source)
     : header_(layout.get_header(memory)),
+      verified_end_(layout.get_verified_end(memory)),
       layout_{kBufferLayoutVersion, source, layout.get_base_size(), layout.get_extension_size(),
               layout.get_max_fragment_size()} {}
 
@@ -50,6 +51,7 @@ std::optional<FragmentBuffer::Contents> BufferRecovery::recover_fragments(ChunkP
   FragmentBuffer::Contents contents{FragmentIndex(window.first),
                                     ConflictingFragments(pool.get_conflict_area()),
                                     {header_.run, source, window}};
+  contents.unverified_events = {{verified_end_, UINT64_MAX}};
   pool.recover_fragments([&](EventNumber event, MutableByteView fragment) {
     if (event >= window.end || !contents.index.find_fragment(event).empty() ||
         (event < window.first && !contents.recovered.is_intact(event, fragment))) {

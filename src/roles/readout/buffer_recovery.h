@@ -24,9 +24,14 @@ class BufferRecovery {
   }
   /// Records that all fragments in the pool belong to the run and the resync of `query`.
   void write_header(const TriggerBatch& query);
+  /// Records which fragments of `buffer` a later process need not doubt.
+  void write_verified_end(const FragmentBuffer& buffer) {
+    if (buffer.needs_verification()) verified_end_ = buffer.get_verified_end();
+  }
 
  private:
   BufferHeader& header_;
+  EventNumber& verified_end_;
   BufferHeader::Layout layout_;
 };
 

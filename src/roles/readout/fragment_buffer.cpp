@@ -20,6 +20,8 @@ constexpr int64_t kMinVerifiedCount = 4;
 constexpr int64_t kMinDesynchronizedCount = 64;
 /// For a front end that pushes its fragments. ResyncMonitor counts as many outcomes.
 constexpr uint64_t kMinMisnumberedCount = 8;
+/// The fragments that a previous process has left unread arrive within this time.
+constexpr Duration kMaxBacklogTime = 1s;
 
 const FragmentHeader& get_header(ByteView fragment) {
   return *reinterpret_cast<const FragmentHeader*>(fragment.data());
@@ -54,6 +56,8 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
     mean_size_ = contents->mean_size.value_or(mean_size_);
     conflicts_ = std::move(contents->conflicts);
     delivered_end_ = std::min(delivered_end_, contents->delivered_end);
+    for (const EventInterval events : contents->unverified_events)
+      add_unverified_events({events.first, std::min(events.end, first_event)});
     check_early_fragments();
   }
   resolve_below(first_event);
@@ -118,9 +122,23 @@ size_t FragmentBuffer::discard_from(EventNumber event) {
 }
 
 FragmentBuffer::Contents FragmentBuffer::take_contents() {
+  add_unverified_events({announced_.get_end_event(), UINT64_MAX});
   return {std::exchange(index_, FragmentIndex(0)),
           std::exchange(conflicts_, ConflictingFragments(pool_.get_conflict_area())),
-          std::move(recovered_), mean_size_, delivered_end_};
+          std::move(recovered_),
+          mean_size_,
+          delivered_end_,
+          std::move(unverified_events_)};
+}
+
+EventNumber FragmentBuffer::get_verified_end() const {
+  return std::min(unverified_events_.empty() ? UINT64_MAX : unverified_events_.front().first,
+                  announced_.get_end_event());
+}
+
+void FragmentBuffer::add_unverified_events(EventInterval events) {
+  if (needs_verification() && !is_masked_ && events.count_events() > 0)
+    add_intervals(unverified_events_, {&events, 1});
 }
 
 FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
@@ -197,6 +215,7 @@ bool FragmentBuffer::skip_to(EventNumber event) {
   const EventNumber first_missed = announced_.get_end_event();
   if (event <= first_missed) return false;
   gaps_.mark_missed_below(event);
+  add_unverified_events({first_missed, event});
   const bool may_arrive = !properties_.needs_triggers;
   if (!may_arrive) remove_fragments({first_missed, event});
   if ((may_arrive || resolved_below_ < first_missed) &&
@@ -265,19 +284,24 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
     if (is_full() || result.has_more_input) return result;
     blocked_time_.reset();
     const std::span<const talvik_buffer> buffers = pool_.assign_buffers(properties_.buffer_count);
+    Duration stamp = run_time.value_or(0ns);
+    if (run_time && !properties_.needs_triggers) stamp = position_.estimate_next_stamp(*run_time);
+    const size_t max_count =
+        stamp < run_time ? std::min(position_.count_close_fragments(), kBatchSize) : kBatchSize;
     const talvik_fragment_batch batch{.struct_size = sizeof batch,
                                       .buffer_count = static_cast<uint32_t>(buffers.size()),
                                       .buffers = buffers.data(),
                                       .fragments = fragments.data(),
-                                      .max_fragment_count = fragments.size(),
+                                      .max_fragment_count = max_count,
                                       .max_fragment_size = pool_.get_max_fragment_size(),
                                       .reference_event = position_.begin_read(resolved_below_),
-                                      .run_time_ns = run_time.value_or(0ns).count()};
-    count = std::min(source_.read_fragments(batch, now), fragments.size());
+                                      .run_time_ns = stamp.count()};
+    count = std::min(source_.read_fragments(batch, now), max_count);
     result.fragment_count += count;
     if (count > 0)
       result.discarded_count += store_batch(std::span(fragments).first(count), run_time, now);
   }
+  position_.mark_drained(run_time);
   // No later fragment may follow to show the numbers of the withheld ones.
   if (const std::optional<EventNumber> end_event = position_.find_withheld_end()) {
     result.discarded_count += store_withheld_fragments(*end_event);
@@ -298,6 +322,13 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
 EventNumber FragmentBuffer::release_events(std::span<const EventInterval> events, Time now,
                                            std::span<const EventInterval> missing_events) {
   timeouts_.advance_clock(!is_full(), now);
+  for (const EventInterval released : events)
+    add_unverified_events({std::max(released.first, announced_.get_end_event()), released.end});
+  std::vector<EventInterval> raw_events = unverified_events_;
+  if (!raw_events.empty()) {
+    add_intervals(raw_events, missing_events);
+    missing_events = raw_events;
+  }
   for (EventInterval rest : events) {
     auto missing = std::ranges::upper_bound(missing_events, rest.first, {}, &EventInterval::end);
     for (; missing != missing_events.end() && missing->first < rest.end; ++missing)
@@ -313,6 +344,7 @@ EventNumber FragmentBuffer::release_events(std::span<const EventInterval> events
       if (rest.first < end) first_kept = rest.first;
     }
   }
+  remove_events_below(unverified_events_, std::min(first_kept, released_.find_unreleased(0)));
   resolve_below(resolved_below_);
   return first_kept;
 }
@@ -335,6 +367,13 @@ EventNumber FragmentBuffer::get_plausible_end() const {
   return limits_.get_accepted_end() + (is_gap_expected_ ? max_count : 0);
 }
 
+// The first reference of a narrow counter is the trigger's position, and a front end may have kept
+// older fragments. One whose stamps stay old is left to the sampler.
+inline bool FragmentBuffer::is_misplaced_backlog(const FragmentHeader& header) const {
+  return previous_trigger_ && header.trigger_time_ns <= previous_trigger_->stamp_ns &&
+         header.event > previous_trigger_->event && timeouts_.get_clock() < kMaxBacklogTime;
+}
+
 // Returns the number of discarded fragments.
 size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments,
                                    std::optional<Duration> run_time, Time now) {
@@ -343,8 +382,12 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments,
   size_t discarded_count = 0;
   for (FragmentHeader* header : fragments) {
     const MutableByteView fragment = receive_fragment(header);
-    if (fragment.empty()) ++discarded_count;
-    if (fragment.empty() || !position_.add_fragment(*header)) continue;
+    if (fragment.empty() || is_misplaced_backlog(*header)) {
+      if (!fragment.empty()) discard_fragment(fragment);
+      ++discarded_count;
+      continue;
+    }
+    if (!position_.add_fragment(*header)) continue;
     if (position_.has_withheld_fragments())
       discarded_count += store_withheld_fragments(header->event);
     sampler_.add_fragment(*header, run_time, now);

@@ -37,6 +37,7 @@ class FragmentBuffer {
     std::optional<MovingAverage> mean_size;
     /// A slow source that was masked has yet to reach the resync.
     EventNumber delivered_end = UINT64_MAX;
+    std::vector<EventInterval> unverified_events;  ///< See get_verified_end.
   };
 
   /// Starts at `first_event`; lower events are lost unless `contents` has them. With a `run` of 0
@@ -57,6 +58,13 @@ class FragmentBuffer {
   EventNumber get_resolved_below() const { return resolved_below_; }
   /// It holds no fragment of this or a later event.
   EventNumber get_held_end() const { return index_.get_end_event(); }
+  /// For a source that needs_verification: each lower fragment was compared with its trigger. One
+  /// that was not may have the number of an event that the source does not answer. No outcome then
+  /// lacks it, so its release saves it raw.
+  EventNumber get_verified_end() const;
+  bool needs_verification() const {
+    return settings_.answered_types.is_partial() && !properties_.needs_triggers;
+  }
   EventNumber get_gap_end() const { return gaps_.get_gap_end(); }
   EventNumber get_capacity_end() const { return limits_.get_capacity_end(); }
   EventNumber get_credit_limit() const { return limits_.get_credit_limit(); }
@@ -98,6 +106,8 @@ class FragmentBuffer {
   /// Notes the `stamp` of the latest known trigger, that of `event`. `is_final` means that the
   /// trigger has stopped firing, so that no later fragment will show a gap.
   void mark_last_trigger(EventNumber event, Duration stamp, bool is_final);
+  /// Notes the last trigger before this process has joined the run.
+  void set_previous_trigger(FragmentStamp trigger) { previous_trigger_ = trigger; }
   /// Like mark_triggered, for events that a filter waits for. A full buffer makes room for them.
   void mark_requested(EventNumber end_event, Time now);
   /// Records that a filter waits for a fragment of `event` with another stamp than the held one. A
@@ -122,9 +132,9 @@ class FragmentBuffer {
   void update_limits();
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
-  /// Frees `events`, which ReleasedEvents::add_state has returned, except for `missing_events`; see
-  /// ManagerStatus. The released ones of those move to the raw queue. Returns the first that stays
-  /// until a later call, because that queue is too long, or UINT64_MAX.
+  /// Frees `events`, which ReleasedEvents::add_state has returned, except for unverified ones and
+  /// `missing_events`; see ManagerStatus. The released ones of those move to the raw queue. Returns
+  /// the first that stays until a later call, because that queue is too long, or UINT64_MAX.
   EventNumber release_events(std::span<const EventInterval> events, Time now,
                              std::span<const EventInterval> missing_events = {});
   /// Frees the fragments beyond the end of a stopped run, and discards all further ones.
@@ -141,6 +151,7 @@ class FragmentBuffer {
  private:
   void check_early_fragments();
   EventNumber get_plausible_end() const;
+  bool is_misplaced_backlog(const FragmentHeader& header) const;
   size_t store_batch(std::span<FragmentHeader* const> fragments, std::optional<Duration> run_time,
                      Time now);
   MutableByteView receive_fragment(FragmentHeader* header);
@@ -151,6 +162,7 @@ class FragmentBuffer {
   void discard_withheld_fragments();
   EventNumber move_to_raw_queue(EventInterval events, bool may_wait);
   bool is_backlog_awaited(EventNumber missing_end) const;
+  void add_unverified_events(EventInterval events);
   bool verify_fragment(ByteView fragment);
   bool store_conflicting_fragment(ByteView fragment);
   void record_newest_fragment(EventNumber event);
@@ -185,6 +197,7 @@ class FragmentBuffer {
   FragmentSampler sampler_;
   std::optional<EventNumber> final_event_;  // The last trigger, while no further one fires.
   bool has_trigger_stopped_ = false;
+  std::optional<FragmentStamp> previous_trigger_;
 
   EventNumber resolved_below_;
   EventNumber delivered_end_ = resolved_below_;  // Follows the highest plausible fragment.
@@ -208,6 +221,7 @@ class FragmentBuffer {
   bool has_delivery_ = false;  // In the current batch.
 
   AnnouncedTriggers announced_;
+  std::vector<EventInterval> unverified_events_;  // A set. No announcement will verify them.
   std::optional<talvik_trigger> last_answered_trigger_;
   // The latest fragments that agreed with their triggers, or if negative those that did not.
   int64_t verified_count_ = 0;

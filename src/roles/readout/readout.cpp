@@ -120,6 +120,7 @@ Time Readout::advance(Time now) {
   firing_limit_ = triggers_.get_first_event() + kMaxTriggersPerCall;
   fire_triggers(now);
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
+  recovery_.write_verified_end(*buffer_);
   answer_evidence_request(now);
   server_.answer_deferred_messages(now);
   server_.answer_waiting_requests();
@@ -258,6 +259,7 @@ void Readout::create_buffer(RunNumber run, EventNumber first_event,
   if (buffer_) buffer_->close();
   buffer_.emplace(settings_, source_, pool_, released_, raw_.get_queue(), run, first_event,
                   std::move(contents));
+  recovery_.write_verified_end(*buffer_);
   triggers_ = TriggerQueue(first_event);
   read_time_ = Time{};
   is_status_due_ = true;
@@ -411,6 +413,8 @@ void Readout::apply_query(const TriggerBatch& query, Time now) {
   if (!is_new || pool_.get_held_bytes() > 0) contents = buffer_->take_contents();
   recovery_.write_header(query);
   create_buffer(run_, first_event, std::move(contents));
+  if (is_new && query.previous_time && !properties_.needs_triggers)
+    buffer_->set_previous_trigger({query.first_event - 1, query.previous_time->count()});
   // A restarted trigger may not yet know how many events have fired.
   const EventNumber next_event = std::max(first_event, fired_end_);
   if (next_event > query.counter_origin || may_be_late) buffer_->expect_gaps(now);

@@ -10,6 +10,9 @@ namespace {
 constexpr uint64_t kMinPeriod = 256;
 // Exceeds the fragments that are read before the reference has moved.
 constexpr size_t kMaxWithheldCount = 1024;
+// Both are well below 200 ms, which is half of the shortest period of a narrow stamp.
+constexpr Duration kStampLead = 100ms;
+constexpr Duration kMaxReadSpan = 20ms;
 
 }  // namespace
 
@@ -23,11 +26,34 @@ void SourcePosition::add_trigger(EventNumber event, int64_t stamp_ns, EventNumbe
 
 EventNumber SourcePosition::begin_read(EventNumber resolved_below) {
   const int64_t stamp_ns = std::ranges::min(recent_, {}, &StampedEvent::stamp_ns).stamp_ns;
-  const EventNumber reference = std::max(resolved_below, find_lowest_event(stamp_ns));
+  // `resolved_below` stays at a gap, and `triggers_` ends, while the trigger or the managers are
+  // out.
+  EventNumber recent_event = std::ranges::min(recent_, {}, &StampedEvent::event).event;
+  // Numbers that have run ahead of their stamps must not draw the reference after them.
+  const auto later = std::ranges::lower_bound(triggers_, stamp_ns, {}, &StampedEvent::stamp_ns);
+  if (later != triggers_.end()) recent_event = std::min(recent_event, later->event);
+  const EventNumber reference =
+      std::max({resolved_below, find_lowest_event(stamp_ns), recent_event});
   const auto distant =
       std::ranges::upper_bound(triggers_, reference + kMinPeriod / 2, {}, &StampedEvent::event);
   distant_stamp_ns_ = distant != triggers_.end() ? distant->stamp_ns : INT64_MAX;
   return reference;
+}
+
+// The known triggers cannot say whether a silent front end has kept its fragments or lost them.
+Duration SourcePosition::estimate_next_stamp(Duration run_time) const {
+  if (!drained_time_) return run_time;
+  const Duration last_stamp(recent_[(next_index_ - 1) % recent_.size()].stamp_ns);
+  return std::min(std::max(*drained_time_, last_stamp), run_time - kStampLead) + kStampLead;
+}
+
+size_t SourcePosition::count_close_fragments() const {
+  if (next_index_ < recent_.size()) return 1;
+  const auto [low, high] = std::ranges::minmax(recent_, {}, &StampedEvent::stamp_ns);
+  const uint64_t span_ns =
+      static_cast<uint64_t>(high.stamp_ns) - static_cast<uint64_t>(low.stamp_ns);
+  return std::max<size_t>(
+      (recent_.size() - 1) * kMaxReadSpan.count() / std::max<uint64_t>(span_ns, 1), 1);
 }
 
 std::optional<EventNumber> SourcePosition::find_withheld_end() const {

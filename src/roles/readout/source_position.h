@@ -21,6 +21,13 @@ class SourcePosition {
   void add_trigger(EventNumber event, int64_t stamp_ns, EventNumber resolved_below);
   /// Returns the `reference_event` of the next read, which is at least `resolved_below`.
   EventNumber begin_read(EventNumber resolved_below);
+  /// Returns the `run_time_ns` of the next read: `run_time`, unless fragments may have waited since
+  /// the last read that found none.
+  Duration estimate_next_stamp(Duration run_time) const;
+  /// Returns how many waiting fragments can share one such estimate.
+  size_t count_close_fragments() const;
+  /// Notes that a read at `run_time` has found no fragment.
+  void mark_drained(std::optional<Duration> run_time) { drained_time_ = run_time; }
   /// Notes a fragment of that read. Returns false, and keeps a copy, if the reference was so far
   /// behind that the fragment's number lacks some periods of the front end's counter.
   bool add_fragment(const FragmentHeader& header) {
@@ -47,11 +54,12 @@ class SourcePosition {
   bool withhold_fragment(const FragmentHeader& header);
 
   std::deque<StampedEvent> triggers_;  // About one for each ManagerStatus, ascending.
-  // The latest fragments. One wild stamp does not raise their minimum.
+  // The latest fragments. One wild stamp or number does not raise their minimum.
   std::array<StampedEvent, 4> recent_{};
   size_t next_index_ = 0;
   int64_t distant_stamp_ns_ = INT64_MAX;  // The lowest that may be far beyond the reference.
   std::vector<Bytes> withheld_;
+  std::optional<Duration> drained_time_;
 };
 
 }  // namespace talvik

@@ -66,8 +66,14 @@ std::optional<uint32_t> Broadcaster::get_resync_count() const {
 void Broadcaster::set_progress(EventNumber sendable_end, EventNumber position,
                                std::optional<Duration> run_time) {
   sendable_end_ = sendable_end;
-  query_.first_event = position;
+  // The window may release that event while the position stays.
+  if (std::exchange(query_.first_event, position) != position && !is_software_)
+    query_.previous_time = triggers_.find_time(position - 1);
   query_.run_time = run_time;
+}
+
+void Broadcaster::mark_unsent(EventNumber first_event) {
+  for (Link& link : links_) link.first_unsent_event = first_event;
 }
 
 void Broadcaster::exclude_sources(const ManagerStatus& status) {

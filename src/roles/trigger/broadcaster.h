@@ -43,6 +43,8 @@ class Broadcaster {
   /// at the first trigger of a software device that its previous process was not sent.
   void set_progress(EventNumber sendable_end, EventNumber position,
                     std::optional<Duration> run_time);
+  /// No earlier process of the trigger node has sent `first_event`, or any later one.
+  void mark_unsent(EventNumber first_event);
   /// The credit of a readout that is down or masked is not part of `get_limit`. Only those that are
   /// down may miss undecided triggers.
   void exclude_sources(const ManagerStatus& status);
@@ -85,7 +87,7 @@ class Broadcaster {
     bool is_unneeded = false;               // See ManagerStatus::unneeded_sources.
     bool is_masked = false;                 // Triggers fire without its credit.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
-    EventNumber first_unsent_event = UINT64_MAX;  // From a disconnect until its next credit.
+    EventNumber first_unsent_event = UINT64_MAX;  // Until the next credit of a new connection.
     std::optional<EventNumber> limit;
     EventNumber announcement_limit = 0;
     EventNumber released_below = UINT64_MAX;

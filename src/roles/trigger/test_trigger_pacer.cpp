@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kTestInterval = 1s;
 // Hardware with a busy level fires nothing on a credit of one event. After this time it gets the
-// whole credit, in pulses that double in length until its counter moves (journal/mask-rule.md).
+// whole credit, in pulses that grow by half until its counter moves (journal/mask-rule.md).
 constexpr Duration kSingleCreditTimeout = 200ms;
 constexpr Duration kMinPulseLength = 500us;
 // A checked reading shows the triggers of a pulse within this time.
@@ -32,7 +32,7 @@ EventNumber TestTriggerPacer::update_limit(EventNumber next_event, EventNumber c
   test_event_ = next_event;
   if (pulse_end_ && now >= *pulse_end_) {
     pulse_time_ = now + kPulseGap;
-    pulse_length_ = std::min(2 * pulse_length_, kTestInterval);
+    pulse_length_ = std::min(pulse_length_ * 3 / 2, kTestInterval);
     pulse_end_.reset();
   }
   if (!pulse_end_ && now >= pulse_time_) pulse_end_ = now + pulse_length_;

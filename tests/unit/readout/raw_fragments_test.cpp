@@ -4,6 +4,7 @@
 
 #include "format/raw_fragments.h"
 #include "roles/readout/fragment_buffer.h"
+#include "talvik/counter.h"
 #include "unit/readout/buffer_memory.h"
 #include "unit/readout/queue_source.h"
 
@@ -110,6 +111,57 @@ TEST_F(RawFragmentsTest, recover_same_batches_in_later_process) {
   EXPECT_EQ(later_queue.close_oldest_batch(), sent_batch);
   save_batches(later_queue);
   EXPECT_EQ(saved_events, list_events(1004, 1010));
+}
+
+// No manager confirms the triggers, so the gap at event 10 stays pending.
+TEST(SourcePositionTest, follow_fragments_beyond_pending_gap) {
+  SourcePosition position;
+  position.add_trigger(5, get_stamp(5).count(), 0);
+  for (EventNumber event = 11; event < 2000; ++event) {
+    ASSERT_LT(event - position.begin_read(10), 128) << event;
+    ASSERT_TRUE(
+        position.add_fragment({.event = event, .trigger_time_ns = get_stamp(event).count()}));
+  }
+}
+
+TEST(SourcePositionTest, estimate_stamps_of_fragments_that_have_waited) {
+  SourcePosition position;
+  EXPECT_EQ(position.estimate_next_stamp(5s), 5s);
+  position.add_fragment({.event = 4999, .trigger_time_ns = get_stamp(4999).count()});
+  position.mark_drained(5s);
+  EXPECT_EQ(position.estimate_next_stamp(5050ms), 5050ms);
+  // The readout is paused until 9 s, and the hardware fires until 8 s.
+  for (EventNumber event = 5000; event < 8000;) {
+    const Duration estimate = position.estimate_next_stamp(9s);
+    for (size_t count = position.count_close_fragments(); count > 0; --count, ++event) {
+      ASSERT_LT(std::chrono::abs(estimate - get_stamp(event)), 200ms) << event;
+      position.add_fragment({.event = event, .trigger_time_ns = get_stamp(event).count()});
+    }
+  }
+  position.mark_drained(9s);
+  EXPECT_EQ(position.estimate_next_stamp(9s), 9s);
+}
+
+// A new process joins at event 1000, and an 8-bit counter has waited since event 800.
+TEST_F(RawFragmentsTest, keep_backlog_of_narrow_counter_out_of_later_events) {
+  FragmentBuffer joined{
+      {0, kPayloadSize, UINT32_MAX, 5s, 100ms}, source, pool, released, raw, kRun, 1000};
+  joined.set_previous_trigger({999, get_stamp(999).count()});
+  for (EventNumber event = 800; event < 1010; ++event)
+    source.add_fragment(event).event = talvik_extend_counter(event % 256, 8, 0, 1000);
+  joined.read_fragments({}, Time());
+  EXPECT_EQ(joined.get_held_count(), 10);
+  EXPECT_EQ(joined.get_held_end(), 1010);
+  save_batches(raw);
+  EXPECT_EQ(saved_events.size(), 200);
+}
+
+TEST(SourcePositionTest, ignore_numbers_that_are_ahead_of_their_stamps) {
+  SourcePosition position;
+  position.add_trigger(30, get_stamp(30).count(), 0);
+  for (EventNumber event = 11; event < 20; ++event)
+    position.add_fragment({.event = event + 256, .trigger_time_ns = get_stamp(event).count()});
+  EXPECT_LE(position.begin_read(10), 30);
 }
 
 // An 8-bit counter has lost the events from 0 to 996, and its link returns for the next three.

@@ -72,6 +72,20 @@ TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
   });
 }
 
+// After a power loss, a process whose record ends there counts only the fragments of later stamps.
+TEST(ChunkBuilder, end_events_without_records_before_the_next_stamp) {
+  std::vector<TriggerInterval> intervals;
+  ChunkBuilder builder(
+      1, {}, 0, 0ns,
+      {[](const TriggerSpan& /*span*/) {},
+       [&](const MeasuredChunk& measured) { intervals.push_back(measured.chunk.interval); }});
+  const std::vector<talvik_trigger_record> records{{25, 1000}};
+  builder.add_reading({.time_ns = 2000, .next_event = 26}, records, kTriggerId);
+  ASSERT_FALSE(intervals.empty());
+  EXPECT_EQ(intervals.front().end_event, 25);
+  EXPECT_LT(intervals.front().end_time.count(), 1000);
+}
+
 TEST(ChunkBuilder, cover_the_true_totals_of_blocks_that_share_a_reading) {
   std::array<TriggerChunk, 2> blocks;
   const auto add_chunk = [&](const MeasuredChunk& measured) {

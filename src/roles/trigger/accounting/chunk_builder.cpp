@@ -84,7 +84,8 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
     chunk_.uncertainty.vetoed_count += remainder_.vetoed_count;
   }
   for (const talvik_trigger_record& record : valid_records) {
-    add_lost_events(record.event, Duration(record.time_ns));
+    // A record that ends with them must leave this trigger's stamp to the events that follow.
+    add_lost_events(record.event, Duration(record.time_ns) - 1ns);
     add_record(record);
   }
   add_lost_events(counters.next_event, end_time);
