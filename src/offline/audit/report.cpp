@@ -341,6 +341,10 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   // The audit of a destination finds the same loss in its stream files.
   if (options_.audit && source_.holds_events) {
     for (const EventInterval& blocks : run.lost_blocks) {
+      if (blocks.first == kRawLossBlock) {
+        findings_.errors.add_error("run={} has lost raw fragments", number);
+        continue;
+      }
       findings_.errors.add_error("run={}: the luminosity blocks {} to {} have lost events", number,
                                  blocks.first, blocks.end - 1);
     }

@@ -88,7 +88,8 @@ class NodeFiles {
   virtual std::vector<BatchCopy> search_batches(RunNumber run,
                                                 EventInterval first_events) const = 0;
   /// Returns the concatenated events of `batch` that are intact in any file, however damaged that
-  /// file is otherwise. See find_intact_events.
+  /// file is otherwise. See find_intact_events. For a raw batch, whose `size` must be set, it
+  /// returns the concatenated payloads of its possible copies instead, however damaged they are.
   virtual Bytes search_events(const BatchHeader& batch) const = 0;
   /// See list_histogram_files and sum_histogram_files.
   virtual std::vector<HistogramFileHeader> list_histograms(RunNumber run,

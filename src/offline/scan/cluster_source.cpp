@@ -109,9 +109,10 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
   Bytes search_events(const BatchHeader& batch) const override {
     count_ledger_files();  // Detects a silent node within kReadTimeout.
     return fetch_value<Bytes>(
-        fmt::format("/v1/files/runs/{}/batches/{}?first_event={}&event_count={}&source_count={}",
+        fmt::format("/v1/files/runs/{}/batches/{}?first_event={}&event_count={}&source_count={}"
+                    "&size={}",
                     batch.run, batch.batch_id, batch.first_event, batch.event_count,
-                    batch.source_count),
+                    batch.source_count, batch.size),
         kScanTimeout);
   }
 

@@ -4,9 +4,22 @@
 #include "offline/reader/events/event_reader.h"
 
 namespace talvik {
+namespace {
+
+/// Returns `std::nullopt` unless `file` has an intact copy of `event`.
+std::optional<StoredEvent> read_intact_event(const StreamFile& file, EventNumber event) {
+  try {
+    return file.open_events({event, event + 1})->read_event();
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
 
 EventSalvager::EventSalvager(const Dataset& source, const ExpectedLuminosityBlock& expected,
-                             const std::vector<ClaimedDirectory>& directories)
+                             const std::vector<ClaimedDirectory>& directories,
+                             const std::vector<RemoteDestination>& remotes)
     : source_(source), expected_(expected), paths_(expected.description.menus.menu) {
   const LuminosityBlockDescription& description = expected.description;
   for (const ClaimedDirectory& directory : directories) {
@@ -16,14 +29,20 @@ EventSalvager::EventSalvager(const Dataset& source, const ExpectedLuminosityBloc
                                                       description.block.interval.luminosity_block,
                                                       stream);
       for (const std::string& name : list_names(path.parent_path())) {
-        if (!name.starts_with(path.filename().native())) continue;
-        const StreamFilePointer file = try_open_stream_file(path.parent_path() / name);
-        if (file && file->get_header().stream == stream &&
-            file->get_header().description.agrees_with(description)) {
-          stream_files_.emplace(stream, file);
-        }
+        if (name.starts_with(path.filename().native()))
+          add_stream_file(stream, try_open_stream_file(path.parent_path() / name));
       }
+      if (&directory != &directories.front()) continue;
+      for (const RemoteDestination& remote : remotes)
+        add_stream_file(stream, remote.download_stream_file(directory, path));
     }
+  }
+}
+
+void EventSalvager::add_stream_file(const std::string& stream, const StreamFilePointer& file) {
+  if (file && file->get_header().stream == stream &&
+      file->get_header().description.agrees_with(expected_.description)) {
+    stream_files_.emplace(stream, file);
   }
 }
 
@@ -82,11 +101,14 @@ void EventSalvager::add_stored_event(const StoredEventView& view,
   stored_events_.try_emplace(number, std::move(event));
 }
 
-std::optional<StoredEvent> read_intact_event(const StreamFile& file, EventNumber event) {
-  try {
-    return file.open_events({event, event + 1})->read_event();
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
+void check_no_event_dropped(const StreamFilePointer& file, const std::string& name,
+                            const std::vector<EventNumber>& lost_events) {
+  for (const EventNumber event : lost_events) {
+    if (!file || !read_intact_event(*file, event)) continue;
+    throw EventReadError(fmt::format(
+        "{} has event={}, which its replacement would lack; transfer again. If another stream of "
+        "that event has lost it for good, first move this file out of the destination",
+        name, event));
   }
 }
 

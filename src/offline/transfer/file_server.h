@@ -16,6 +16,7 @@ class FileServer {
  public:
   /// Returns the next bytes of a file, or none at its end.
   using ChunkSource = std::function<std::span<const uint8_t>()>;
+  using ChunkSink = std::function<bool(std::span<const uint8_t>)>;
 
   struct Attributes {
     uint64_t size = 0;
@@ -28,8 +29,19 @@ class FileServer {
   /// Returns `std::nullopt` if the file does not exist.
   virtual std::optional<Attributes> read_attributes(const std::string& path) const = 0;
   bool has_file(const std::string& path) const { return read_attributes(path).has_value(); }
+  /// Passes the contents in order, until `write_chunk` returns false. Returns false if the file
+  /// does not exist.
+  virtual bool read_file(const std::string& path, size_t chunk_size,
+                         const ChunkSink& write_chunk) const = 0;
   /// Returns up to the first 4 KiB, or `std::nullopt` if the file does not exist.
-  virtual std::optional<std::string> read_text(const std::string& path) const = 0;
+  std::optional<std::string> read_text(const std::string& path) const {
+    std::string text;
+    const auto assign_text = [&](std::span<const uint8_t> chunk) {
+      text.assign(chunk.begin(), chunk.end());
+      return false;
+    };
+    return read_file(path, 4096, assign_text) ? std::optional(text) : std::nullopt;
+  }
   /// Creates, syncs and closes the file, and creates its directories. Returns false if it exists.
   virtual bool create_file(const std::string& path, const ChunkSource& read_chunk) const = 0;
   virtual void rename_file(const std::string& path, const std::string& new_path) const = 0;

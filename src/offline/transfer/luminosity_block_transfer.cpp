@@ -21,12 +21,6 @@ constexpr Duration kPublicationPollInterval = 250ms;
 /// Marks the PartialDirectory of a job that may omit events.
 constexpr const char* kLossySuffix = ".lossy";
 
-/// The cluster did not yield an event of the block, or another process has taken the block over.
-/// No manifest is published then.
-struct EventReadError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
 /// A block in one run directory.
 struct VerifiedCopy {
   VerifiedLuminosityBlock verified;
@@ -43,19 +37,6 @@ void keep_different_file(const PartialDirectory& partial, const fs::path& path,
     return;
   partial.rename_published_file(
       path, fmt::format("{}.replaced-{:016x}", path.string(), draw_system_random()));
-}
-
-/// Throws EventReadError if the stream file at `path` has an intact copy of one of `lost_events`.
-void check_no_event_dropped(const fs::path& path, const std::vector<EventNumber>& lost_events) {
-  const StreamFilePointer file = lost_events.empty() ? nullptr : try_open_stream_file(path);
-  if (!file) return;
-  for (const EventNumber event : lost_events) {
-    if (!read_intact_event(*file, event)) continue;
-    throw EventReadError(fmt::format(
-        "{} has event={}, which its replacement would lack; transfer again. If another stream of "
-        "that event has lost it for good, first move this file out of the destination",
-        path.string(), event));
-  }
 }
 
 /// Writes one block to several run directories.
@@ -134,8 +115,11 @@ class LuminosityBlockWriter {
     // Jobs that lose no event write the same events, so only they may publish side by side.
     target.partial.revoke_others(get_partial_block_name(manifest_.luminosity_block) +
                                  (lost_events.empty() ? kLossySuffix : "") + ".");
-    for (const ManifestFile& file : manifest_.files)
-      check_no_event_dropped(get_file_path(target, file.stream), lost_events);
+    for (const ManifestFile& file : manifest_.files) {
+      const fs::path path = get_file_path(target, file.stream);
+      if (!lost_events.empty())
+        check_no_event_dropped(try_open_stream_file(path), path, lost_events);
+    }
     for (const ManifestFile& file : manifest_.files) {
       const fs::path path = get_file_path(target, file.stream);
       keep_different_file(target.partial, path, file);
@@ -194,11 +178,13 @@ const BlockOutcome* wait_for_publication(BatchFinder& finder,
   return nullptr;
 }
 
-/// Writes to `directories`. With `options.allow_lost_events`, it also reads from `all_directories`.
+/// Writes to `directories`. With `options.allow_lost_events`, it also reads from `all_directories`
+/// and `remotes`.
 std::vector<VerifiedCopy> write_block(const Dataset& source,
                                       const ExpectedLuminosityBlock& expected,
                                       const std::vector<ClaimedDirectory>& directories,
                                       const std::vector<ClaimedDirectory>& all_directories,
+                                      const std::vector<RemoteDestination>& remotes,
                                       const TransferOptions& options) {
   const RunStart& start = expected.description.start;
   const EventSpan span = expected.get_span();
@@ -233,7 +219,7 @@ std::vector<VerifiedCopy> write_block(const Dataset& source,
       next_event = read_event();
       continue;
     }
-    if (!salvager) salvager.emplace(source, expected, all_directories);
+    if (!salvager) salvager.emplace(source, expected, all_directories, remotes);
     if (auto copies = salvager->find_transferred_copies(event); !copies.empty()) {
       writer.add_copies(std::move(copies));
       continue;
@@ -305,7 +291,8 @@ void check_two_devices(const std::vector<VerifiedCopy>& copies) {
 
 JobResult transfer_block(const Dataset& source, const ExpectedLuminosityBlock& expected,
                          const std::vector<ClaimedDirectory>& directories,
-                         const TransferOptions& options) {
+                         const TransferOptions& options,
+                         const std::vector<RemoteDestination>& remotes) {
   std::vector<VerifiedCopy> copies;
   std::vector<ClaimedDirectory> incomplete;
   for (const ClaimedDirectory& directory : directories) {
@@ -320,7 +307,7 @@ JobResult transfer_block(const Dataset& source, const ExpectedLuminosityBlock& e
   }
   try {
     if (!incomplete.empty()) {
-      std::ranges::move(write_block(source, expected, incomplete, directories, options),
+      std::ranges::move(write_block(source, expected, incomplete, directories, remotes, options),
                         std::back_inserter(copies));
     }
   } catch (const EventReadError&) {

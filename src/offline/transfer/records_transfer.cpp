@@ -367,29 +367,33 @@ std::vector<FileStamp> verify_published_blocks(const ClaimedDirectory& directory
 
 JobResult transfer_records(const Dataset& source, const Ledger& ledger, const RunIndex& run,
                            const std::vector<ClaimedDirectory>& directories,
-                           const TransferOptions& options, bool is_retirement) {
+                           const TransferOptions& options, bool is_retirement,
+                           const std::vector<RemoteDestination>& remotes) {
   const RunStart start = ledger.read_run_header(run.start.run).start;
-  JobResult result;
+  std::vector<FileStamp> files;
   for (const ClaimedDirectory& directory : directories) {
     // Records that differ from `start` are replaced, so it must be the start of the claimed run.
     ClaimedDirectory(directory.get_destination(), start).check_claim();
     check_same_history(directory, run);
     if (is_retirement) {
       std::ranges::move(verify_before_retirement(directory, run, options),
-                        std::back_inserter(result.files));
+                        std::back_inserter(files));
     }
     const PartialDirectory partial(directory, kPartialRecordsName);
     const fs::path records = directory.get_records_path();
     std::ranges::move(repair_records(source, ledger, run, records, partial, options),
-                      std::back_inserter(result.files));
+                      std::back_inserter(files));
     if (is_retirement) {
       confirm_trigger_loss(source, create_trigger_index(ledger, run), records, options,
                            Witnesses::kAll);
     }
-    std::ranges::move(
-        transfer_raw_fragments(source, ledger, start.run, directory, partial, options),
-        std::back_inserter(result.files));
-    publish_completion(directory, partial, run.luminosity_blocks.size());
+  }
+  JobResult result =
+      transfer_raw_fragments(source, ledger, start.run, directories, remotes, options);
+  std::ranges::move(files, std::back_inserter(result.files));
+  for (const ClaimedDirectory& directory : directories) {
+    publish_completion(directory, PartialDirectory(directory, kPartialRecordsName),
+                       run.luminosity_blocks.size());
     result.lacks_blocks |= !directory.is_complete();
   }
   if (is_retirement) check_gaps(directories, ledger, run);

@@ -9,7 +9,8 @@ namespace talvik {
 /// reads the stream files, and confirms that no node has a trigger file that the records lack.
 JobResult transfer_records(const Dataset& source, const Ledger& ledger, const RunIndex& run,
                            const std::vector<ClaimedDirectory>& directories,
-                           const TransferOptions& options, bool is_retirement);
+                           const TransferOptions& options, bool is_retirement,
+                           const std::vector<RemoteDestination>& remotes = {});
 
 /// Sets `has_all_blocks` for each run of `options` whose transfer to `destination` has ended and
 /// that has all its manifests there, also if it is retired. Earlier releases wrote no such field.

@@ -9,7 +9,10 @@
 
 #include "base/checksum.h"
 #include "base/paths.h"
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/histograms/histogram_reader.h"
+#include "offline/transfer/event_salvager.h"
+#include "offline/transfer/output_file.h"
 #include "plugin/plugin_library.h"
 
 namespace talvik {
@@ -199,6 +202,54 @@ RemoteFile RemoteDestination::mirror_file(const fs::path& path, const std::strin
   return file;
 }
 
+std::optional<Bytes> RemoteDestination::read_file(const ClaimedDirectory& directory,
+                                                  const fs::path& path) const {
+  Bytes contents;
+  const auto append_chunk = [&](ByteView chunk) {
+    contents.insert(contents.end(), chunk.begin(), chunk.end());
+    return true;
+  };
+  if (!server_->read_file(get_remote_path(directory, path), kChunkSize, append_chunk))
+    return std::nullopt;
+  return contents;
+}
+
+StreamFilePointer RemoteDestination::download_stream_file(const ClaimedDirectory& directory,
+                                                          const fs::path& path) const {
+  const PartialDirectory partial(directory, std::string(kPartialBlockPrefix) + "download");
+  OutputFile file(partial.get_path(path));
+  const auto append_chunk = [&](ByteView chunk) {
+    file.append_bytes(chunk);
+    return true;
+  };
+  file.append_bytes({});
+  if (!server_->read_file(get_remote_path(directory, path), kChunkSize, append_chunk))
+    return nullptr;
+  file.finish_file();
+  StreamFilePointer result = try_open_stream_file(partial.get_path(path));
+  // Its removal by another job must not look like damage on the server.
+  if (!result && partial.is_revoked())
+    throw std::runtime_error("the download of " + path.filename().string() + " was removed");
+  return result;
+}
+
+// The file of a pruned luminosity block was verified long ago, and may have been damaged since.
+RemoteFile RemoteDestination::mirror_raw_file(const ClaimedDirectory& directory,
+                                              const fs::path& path) const {
+  const std::string target = get_remote_path(directory, path);
+  const RemoteFile uploaded{server_, target, server_->read_attributes(target)};
+  if (path.extension() == ".lost")
+    return uploaded.attributes ? uploaded : mirror_file(path, target);
+  const auto is_intact = [&](const std::optional<Bytes>& contents) {
+    return contents && path.filename() == get_raw_file_name(compute_crc64(*contents));
+  };
+  if (const std::optional<Bytes> contents = read_local_file(path); is_intact(contents))
+    return mirror_file(path, target, compute_crc32c(*contents));
+  if (is_intact(read_file(directory, path))) return uploaded;
+  throw std::runtime_error(fmt::format("{} is damaged, and {}/{} is missing or damaged too",
+                                       path.string(), url_, target));
+}
+
 std::vector<RemoteFile> RemoteDestination::mirror_files(const ClaimedDirectory& directory,
                                                         const std::vector<FileStamp>& files) const {
   if (files.empty()) return {};
@@ -225,6 +276,11 @@ std::vector<RemoteFile> RemoteDestination::mirror_block(const ClaimedDirectory& 
     if (uploaded.attributes && server_->query_adler32(target) == file.adler32) {
       files.push_back(uploaded);
     } else if (fs::exists(path)) {
+      const std::vector<EventNumber> lost_events =
+          directory.open_file(*manifest, file)->get_index().lost_events;
+      if (!lost_events.empty())
+        check_no_event_dropped(download_stream_file(directory, path), url_ + "/" + target,
+                               lost_events);
       files.push_back(mirror_file(path, uploaded.path, file.crc32c));
     } else {
       throw std::runtime_error(
@@ -270,11 +326,14 @@ MirroredRecords RemoteDestination::mirror_records(const ClaimedDirectory& direct
     if (const std::optional<fs::path> path = verify_histogram_file(directory.get_path(), block))
       result.files.push_back(mirror_file(*path, get_remote_path(directory, *path)));
   }
-  for (const char* name : {"raw", "records"}) {
+  for (const std::string_view name : {"raw", "records"}) {
     if (!fs::exists(directory.get_path() / name)) continue;
     for (const auto& entry : fs::recursive_directory_iterator(directory.get_path() / name)) {
-      if (entry.is_regular_file())
-        result.files.push_back(mirror_file(entry.path(), get_remote_path(directory, entry.path())));
+      if (!entry.is_regular_file()) continue;
+      const fs::path& path = entry.path();
+      const bool has_fragments = path.extension() == ".tvf" || path.extension() == ".lost";
+      result.files.push_back(has_fragments ? mirror_raw_file(directory, path)
+                                           : mirror_file(path, get_remote_path(directory, path)));
     }
   }
   // Like a directory, a server stays complete if its files move on later.

@@ -44,11 +44,19 @@ class RemoteDestination {
   /// Throws unless the identity and that claim are still there.
   void check_claim(const ClaimedDirectory& directory) const;
   bool is_complete(const ClaimedDirectory& directory) const;
+  /// Returns the server's version of the file `path` of `directory`, if it has one.
+  std::optional<Bytes> read_file(const ClaimedDirectory& directory,
+                                 const std::filesystem::path& path) const;
+  /// Likewise for a stream file, which it downloads to `directory` without a name. Returns null if
+  /// the server lacks it, or its index is damaged.
+  StreamFilePointer download_stream_file(const ClaimedDirectory& directory,
+                                         const std::filesystem::path& path) const;
   /// Uploads each of `files`, which are in `directory`, unless the server has it already.
   std::vector<RemoteFile> mirror_files(const ClaimedDirectory& directory,
                                        const std::vector<FileStamp>& files) const;
   /// Uploads each file of the block that the server lacks, and compares its checksum of all. For a
-  /// stream file that has left `directory`, it takes the manifest's checksum.
+  /// stream file that has left `directory`, it takes the manifest's checksum. It throws rather than
+  /// replace a file that has an event which `directory` has lost.
   std::vector<RemoteFile> mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
   /// Does that for the run's other files, and for each block whose manifest the server lacks. Then
   /// it marks the run as complete or incomplete there. With `checks_all_blocks`, it also compares
@@ -68,6 +76,8 @@ class RemoteDestination {
   /// With `crc32c`, it throws if the local file `path` has another checksum.
   RemoteFile mirror_file(const std::filesystem::path& path, const std::string& target,
                          std::optional<uint32_t> crc32c = std::nullopt) const;
+  RemoteFile mirror_raw_file(const ClaimedDirectory& directory,
+                             const std::filesystem::path& path) const;
   /// True if `directory` has the manifest, and it or the server has each of its stream files.
   bool can_mirror_block(const ClaimedDirectory& directory, uint32_t block) const;
   void publish_completion(const ClaimedDirectory& directory, RunCompletion completion) const;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ledger/selection_version.h"
+#include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/transfer/histogram_transfer.h"
 #include "offline/transfer/raw_fragment_transfer.h"
 #include "offline/transfer/records_transfer.h"
@@ -277,7 +278,10 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
   }
   if (!job.result || !is_pruning_ || lock_index == kRecordsLockIndex) locks_->unlock(lock_index);
   if (!job.result) return;
+  if (job.result->has_raw_loss) context_.pending_reports.push_back(create_raw_loss_report());
   if (lock_index == kRecordsLockIndex) {
+    if (job.result->is_recovered && is_loss_recorded(*context_.ledger, run_, kRawLossBlock))
+      context_.pending_reports.push_back(create_raw_loss_report(/*is_recovered=*/true));
     if (std::exchange(is_complete_, true)) return;
     for (const std::string& gap : job.result->remote_gaps) {
       const bool is_accepted =
@@ -308,6 +312,14 @@ void RunTransfer::report_loss_change(uint32_t block, const JobResult& result) {
       fmt::format("luminosity_block={} has lost_events={}", block, result.verified.lost_count);
   (is_recorded ? command.recovered_blocks : command.lost_blocks).push_back(block);
   context_.pending_reports.push_back(std::move(command));
+}
+
+Command RunTransfer::create_raw_loss_report(bool is_recovered) const {
+  Command command{.kind = Command::kRecordTransfer, .run = run_};
+  command.comment =
+      is_recovered ? "the transfer has all raw fragments" : "the transfer lacks raw fragments";
+  (is_recovered ? command.recovered_blocks : command.lost_blocks).push_back(kRawLossBlock);
+  return command;
 }
 
 bool RunTransfer::has_manifests(uint32_t block) const {
@@ -346,22 +358,6 @@ bool RunTransfer::advance_blocks() {
   return is_done;
 }
 
-JobResult RunTransfer::transfer_raw_block(const Dataset& source, const Ledger& ledger,
-                                          uint32_t block, const TransferOptions& options) const {
-  JobResult result;
-  for (const ClaimedDirectory& directory : directories_) {
-    const std::vector<FileStamp> files =
-        transfer_block_raw_fragments(source, ledger, run_, block, directory, options);
-    std::ranges::copy(files, std::back_inserter(result.files));
-    if (&directory != &directories_.front()) continue;
-    for (const RemoteDestination& remote : context_.remotes)
-      std::ranges::move(remote.mirror_files(directory, files),
-                        std::back_inserter(result.remote_files));
-  }
-  check_durable_files(result.files, options);
-  return result;
-}
-
 void RunTransfer::start_block_job(uint32_t block, Job& job) {
   TransferOptions options = options_;
   if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
@@ -380,8 +376,11 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
                 transfer_histograms(source, run_, {&description.block.interval, 1}, directories_,
                                     histogram_timeout);
               }
-              const JobResult raw = transfer_raw_block(source, *ledger, block, options);
-              JobResult result = transfer_block(source, expected, directories_, options);
+              const JobResult raw = transfer_block_raw_fragments(
+                  source, *ledger, run_, block, directories_, context_.remotes, options);
+              JobResult result =
+                  transfer_block(source, expected, directories_, options, context_.remotes);
+              result.has_raw_loss = raw.has_raw_loss;
               std::ranges::copy(raw.files, std::back_inserter(result.files));
               std::ranges::copy(raw.remote_files, std::back_inserter(result.remote_files));
               result.is_recovered = !result.was_written && is_loss_recorded(*ledger, run_, block) &&
@@ -476,7 +475,7 @@ bool RunTransfer::verify_records(bool is_retirement) {
                       : transfer_histograms(source, run_, blocks, directories_, 0ns);
                 }
                 JobResult result = transfer_records(source, *ledger, *index_, directories_, options,
-                                                    is_retirement);
+                                                    is_retirement, context_.remotes);
                 for (const RemoteDestination& remote : context_.remotes) {
                   MirroredRecords records =
                       remote.mirror_records(directories_.front(), options, is_retirement);
@@ -564,6 +563,10 @@ bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs
   if (options_.drop_raw_data) command.comment += " --drop-raw-data";
   if (options_.allow_lost_events) command.comment += " --allow-lost-events";
   for (const std::string& node : options_.given_up) command.comment += " --give-up " + node;
+  // A pending report may never be sent.
+  if (std::ranges::any_of(jobs,
+                          [](const Job* job) { return job->result && job->result->has_raw_loss; }))
+    options_.submit_command(create_raw_loss_report());
   const auto check_receipt = [&]() -> std::optional<Time> {
     for (const ClaimedDirectory& directory : directories_) {
       directory.check_claim();

@@ -100,8 +100,6 @@ class RunTransfer {
   bool has_manifests(uint32_t block) const;
   /// Returns true if no block that is closed so far needs a further job.
   bool advance_blocks();
-  JobResult transfer_raw_block(const Dataset& source, const Ledger& ledger, uint32_t block,
-                               const TransferOptions& options) const;
   void start_block_job(uint32_t block, Job& job);
   /// Returns when the result of `job` becomes too old to justify a deletion.
   Time get_expiry_time(const Job& job) const;
@@ -112,6 +110,8 @@ class RunTransfer {
   void report_progress();
   /// Reports whether `block` lacks kept events, if `result` contradicts the ledger.
   void report_loss_change(uint32_t block, const JobResult& result);
+  /// Returns the command that records the loss of raw fragments, or with `is_recovered` revokes it.
+  Command create_raw_loss_report(bool is_recovered = false) const;
   void stop_pruning(const std::string& reason);
   /// True if records that are copied now would deny that this process has dropped raw data.
   bool is_ledger_behind() const;

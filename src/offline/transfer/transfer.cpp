@@ -149,6 +149,7 @@ class Transfer {
         } else {
           verify_published_blocks(directory, index, pruned_count, options.is_new_destination,
                                   options);
+          verify_raw_files(*context_.ledger, run, directory, options, pruned_count);
         }
       } catch (const std::runtime_error& error) {
         throw std::runtime_error(fmt::format(
@@ -165,7 +166,12 @@ class Transfer {
       for (const uint32_t block : directory.list_blocks()) {
         if (is_pruned || block < pruned_count) remote.mirror_block(directory, block);
       }
-      if (is_pruned) remote.mirror_records(directory, options, /*checks_all_blocks=*/true);
+      if (is_pruned) {
+        remote.mirror_records(directory, options, /*checks_all_blocks=*/true);
+      } else {
+        remote.mirror_files(
+            directory, verify_raw_files(*context_.ledger, run, directory, options, pruned_count));
+      }
     }
   }
 

@@ -338,6 +338,7 @@ class DataServer::Implementation {
                                   request.get_param_value("source_count"), "source_count"),
                               .run = get_run(request),
                               .batch_id = parse_parameter<uint64_t>(request.matches[2], "batch_id"),
+                              .size = get_parameter(request, "size", 0),
                               .first_event = get_parameter(request, "first_event"),
                               .event_count = parse_parameter<uint32_t>(
                                   request.get_param_value("event_count"), "event_count")};

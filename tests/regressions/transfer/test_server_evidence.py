@@ -76,3 +76,19 @@ def test_ask_for_the_checksum_of_each_uploaded_file_once(cluster, server, tmp_pa
     paths = [path for path in log_path.read_text().splitlines() if ".tvx" in path]
     # Only a repeated verification, on an overloaded host, asks for a file under its final name.
     assert paths and (all(".partial-" in path for path in paths) or "is verified" in output)
+
+
+def test_take_lost_events_from_a_server(cluster, server, tmp_path):  # noqa: F811
+    cluster.up(SETTINGS)
+    take_run(cluster, 600)
+    cluster.call("format", "--destination", server.url)
+    buffer = tmp_path / "buffer"
+    call_transfer(cluster, buffer, server.url)
+    shutil.rmtree(buffer / "run-000001")
+    cluster.down()
+    for path in list(cluster.data_directory.glob("storage-*/events/*/*.tve")):
+        path.unlink()
+    cluster.call("up", cluster.scenario_path, "--data", cluster.data_directory)
+    call_transfer(cluster, buffer, server.url, "--run", 1, "--allow-lost-events")
+    for destination in (buffer, server.root):
+        cluster.call("audit", destination)

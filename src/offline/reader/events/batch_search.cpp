@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "format/damaged_batch.h"
+#include "format/raw_fragments.h"
 #include "offline/reader/local_files.h"
 
 namespace talvik {
@@ -42,15 +43,48 @@ std::vector<SegmentEntry> list_entries(const InputFile& file, RunNumber run,
   return entries;
 }
 
+void append_intact_events(const InputFile& file, uint64_t offset, uint64_t end_offset,
+                          const BatchHeader& batch, Bytes& events) {
+  Bytes bytes(end_offset - offset);
+  file.read_exactly(offset, bytes);
+  for (const IntactEvent& event : find_intact_events(bytes, batch))
+    events.insert(events.end(), event.bytes.begin(), event.bytes.end());
+}
+
+/// A copy begins where one of its three headers still names it. With all of them destroyed, it
+/// most likely follows the previous batch.
+void append_raw_payloads(const InputFile& file, uint64_t first_offset, uint64_t end_offset,
+                         const BatchHeader& batch, Bytes& payloads) {
+  struct Headers {
+    BatchHeader batch;
+    StoredEventHeader event;
+    FragmentHeader fragment;
+  } headers;
+  static_assert(sizeof headers == kRawBatchHeaderSize);
+  if (batch.size <= sizeof headers || batch.size > end_offset - first_offset) return;
+  const auto append_payload = [&](uint64_t offset) {
+    const size_t size = batch.size - sizeof headers;
+    payloads.resize(payloads.size() + size);
+    file.read_exactly(offset + sizeof headers, MutableByteView(payloads).last(size));
+  };
+  const size_t initial_size = payloads.size();
+  for (uint64_t offset = first_offset; offset + batch.size <= end_offset;
+       offset += kSegmentAlignment) {
+    file.read_exactly(offset, {reinterpret_cast<uint8_t*>(&headers), sizeof headers});
+    if (headers.batch.first_event == batch.first_event ||
+        headers.event.event == batch.first_event || headers.fragment.event == batch.first_event) {
+      append_payload(offset);
+    }
+  }
+  if (payloads.size() == initial_size) append_payload(first_offset);
+}
+
 /// Searches every byte of `file` that no intact header assigns to another batch.
-void append_intact_events(const InputFile& file, const BatchHeader& batch, Bytes& events) {
+void search_damaged_batch(const InputFile& file, const BatchHeader& batch, Bytes& result) {
   uint64_t offset = kSegmentAlignment;
+  const auto search = is_raw_batch(batch.first_event) ? append_raw_payloads : append_intact_events;
   const auto search_until = [&](uint64_t end_offset) {
-    if (end_offset <= offset) return;
-    Bytes bytes(end_offset - offset);
-    file.read_exactly(offset, bytes);
-    for (const IntactEvent& event : find_intact_events(bytes, batch))
-      events.insert(events.end(), event.bytes.begin(), event.bytes.end());
+    if (end_offset > offset) search(file, offset, end_offset, batch, result);
   };
   for (const auto& [run, entry] : list_all_entries(file)) {
     if (run == batch.run && entry.first_event == batch.first_event &&
@@ -120,7 +154,7 @@ std::vector<BatchCopy> search_node_directory(const fs::path& directory, RunNumbe
 Bytes search_intact_events(const fs::path& directory, const BatchHeader& batch) {
   return search_files<Bytes>(directory, batch.run, {batch.first_event, batch.first_event + 1},
                              [&](const std::string& path, Bytes& events) {
-                               append_intact_events(InputFile(directory / path), batch, events);
+                               search_damaged_batch(InputFile(directory / path), batch, events);
                              });
 }
 

@@ -16,9 +16,12 @@ class BatchedRawFragmentReader final : public RawFragmentReader {
   std::optional<RawFragment> read_fragment() override {
     while (next_fragment_ == fragments_.size()) {
       if (next_batch_ == batches_.size()) return std::nullopt;
-      memory_ = std::make_shared<const Bytes>(load_fragments_(batches_[next_batch_++]));
-      fragments_ = split_raw_fragments(*memory_);
-      next_fragment_ = 0;
+      try {
+        set_fragments(std::make_shared<const Bytes>(load_fragments_(batches_[next_batch_++])));
+      } catch (const RawLossError& error) {
+        set_fragments(error.intact_fragments);
+        throw;
+      }
     }
     const FragmentHeader* header = fragments_[next_fragment_++];
     return RawFragment{header->source,
@@ -30,6 +33,12 @@ class BatchedRawFragmentReader final : public RawFragmentReader {
   }
 
  private:
+  void set_fragments(std::shared_ptr<const Bytes> memory) {
+    memory_ = std::move(memory);
+    fragments_ = split_raw_fragments(*memory_);
+    next_fragment_ = 0;
+  }
+
   std::vector<RawBatchGroup> batches_;
   std::function<Bytes(const RawBatchGroup&)> load_fragments_;
   size_t next_batch_ = 0;
@@ -39,6 +48,26 @@ class BatchedRawFragmentReader final : public RawFragmentReader {
 };
 
 }  // namespace
+
+ByteView find_intact_raw_fragment(ByteView input, const RawContents& contents) {
+  if (input.size() < sizeof(FragmentHeader)) return {};
+  const auto& header = *reinterpret_cast<const FragmentHeader*>(input.data());
+  const bool is_intact = header.run == contents.run && header.source == contents.source &&
+                         get_fragment_size(header.payload_size) <= input.size() &&
+                         header.checksum == compute_fragment_checksum(header);
+  return is_intact ? input.first(sizeof header + header.payload_size) : ByteView();
+}
+
+Bytes extract_intact_raw_fragments(ByteView input, const RawContents& contents) {
+  Bytes fragments;
+  while (input.size() >= sizeof(FragmentHeader)) {
+    const ByteView fragment = find_intact_raw_fragment(input, contents);
+    const size_t size = round_up(fragment.size(), size_t{8});
+    fragments.insert(fragments.end(), input.data(), input.data() + size);
+    input = input.subspan(std::max<size_t>(size, 8));
+  }
+  return fragments;
+}
 
 std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run,
                                        EventInterval first_events) {
@@ -99,11 +128,13 @@ Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches) {
                                        contents.fragment_count, contents.source, failure));
 }
 
+std::string get_raw_file_name(uint64_t hash) { return fmt::format("{:016x}.tvf", hash); }
+
 std::filesystem::path get_raw_file_path(const RunDirectory& directory,
                                         const RawBatchGroup& batches) {
   const RawContents& contents = batches.contents;
-  return directory.get_path() /
-         fmt::format("raw/source-{:05}/{:016x}.tvf", contents.source, contents.hash);
+  return directory.get_path() / fmt::format("raw/source-{:05}", contents.source) /
+         get_raw_file_name(contents.hash);
 }
 
 std::filesystem::path get_raw_loss_path(const RunDirectory& directory,
@@ -115,12 +146,16 @@ Bytes read_raw_file(const RunDirectory& directory, const RawBatchGroup& batches)
   const std::filesystem::path path = get_raw_file_path(directory, batches);
   std::optional<Bytes> fragments = read_local_file(path);
   if (fragments && compute_crc64(*fragments) == batches.contents.hash) return std::move(*fragments);
-  const bool is_lost = std::filesystem::exists(get_raw_loss_path(directory, batches));
-  throw std::runtime_error(fmt::format("{}, with {} raw fragments, {}", path.string(),
-                                       batches.contents.fragment_count,
-                                       is_lost     ? "was lost before the transfer"
-                                       : fragments ? "is damaged"
-                                                   : "is missing"));
+  const std::string description =
+      fmt::format("{}, with {} raw fragments,", path.string(), batches.contents.fragment_count);
+  const std::optional<Bytes> remainder = read_local_file(get_raw_loss_path(directory, batches));
+  if (!remainder)
+    throw std::runtime_error(description + (fragments ? " is damaged" : " is missing"));
+  Bytes intact = extract_intact_raw_fragments(*remainder, batches.contents);
+  const size_t count = split_raw_fragments(intact).size();
+  throw RawLossError(description + " was lost before the transfer" +
+                         (count > 0 ? fmt::format(", except for {} of them", count) : ""),
+                     std::move(intact));
 }
 
 std::unique_ptr<RawFragmentReader> create_raw_fragment_reader(

@@ -24,6 +24,23 @@ struct RawBatchGroup : RawBatch {
 
 inline constexpr EventInterval kAllRawEvents{kFirstRawEvent, UINT64_MAX};
 
+/// In an EventLoss, this luminosity block stands for the raw fragments of the run.
+inline constexpr uint32_t kRawLossBlock = 999'999'999;
+
+/// Some fragments of a batch were lost before its transfer.
+struct RawLossError : std::runtime_error {
+  RawLossError(const std::string& message, Bytes fragments)
+      : std::runtime_error(message),
+        intact_fragments(std::make_shared<const Bytes>(std::move(fragments))) {}
+  std::shared_ptr<const Bytes> intact_fragments;
+};
+
+/// Returns the fragment with a valid checksum at the start of the 8-byte aligned `input`, if it
+/// can belong to `contents`. Returns an empty view otherwise. The view lacks the padding.
+ByteView find_intact_raw_fragment(ByteView input, const RawContents& contents);
+/// Returns all such fragments in `input`, which may hold any other bytes.
+Bytes extract_intact_raw_fragments(ByteView input, const RawContents& contents);
+
 /// Returns every RawBatch of `run` whose `first_event` is in `first_events`, in ledger order.
 std::vector<RawBatch> list_raw_batches(const Ledger& ledger, RunNumber run,
                                        EventInterval first_events = kAllRawEvents);
@@ -36,12 +53,16 @@ std::shared_ptr<BatchFinder> create_raw_batch_finder(const Dataset& dataset, Run
                                                      EventInterval first_events = kAllRawEvents);
 Bytes fetch_raw_fragments(BatchFinder& finder, const RawBatchGroup& batches);
 
+/// `hash` is RawContents::hash.
+std::string get_raw_file_name(uint64_t hash);
 /// Returns the file of a transferred batch, which holds only its fragments.
 std::filesystem::path get_raw_file_path(const RunDirectory& directory,
                                         const RawBatchGroup& batches);
-/// Returns the empty file that records an accepted loss in its place.
+/// Returns the file that records an accepted loss instead. It is empty, or has the intact fragments
+/// at their original offsets.
 std::filesystem::path get_raw_loss_path(const RunDirectory& directory,
                                         const RawBatchGroup& batches);
+/// Throws RawLossError if `directory` has that file instead of an intact one.
 Bytes read_raw_file(const RunDirectory& directory, const RawBatchGroup& batches);
 
 std::unique_ptr<RawFragmentReader> create_raw_fragment_reader(

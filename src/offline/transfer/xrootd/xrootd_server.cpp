@@ -4,6 +4,7 @@
 #include <charconv>
 #include <memory>
 #include <stdexcept>
+#include <vector>
 
 #include "offline/transfer/file_server.h"
 
@@ -30,16 +31,20 @@ class XrootdServer final : public FileServer {
     return Attributes{information->GetSize(), information->GetModTime()};
   }
 
-  std::optional<std::string> read_text(const std::string& path) const override {
+  bool read_file(const std::string& path, size_t chunk_size,
+                 const ChunkSink& write_chunk) const override {
     XrdCl::File file;
     const XrdCl::XRootDStatus status = file.Open(get_url(path), XrdCl::OpenFlags::Read);
-    if (has_error(status, kXR_NotFound)) return std::nullopt;
+    if (has_error(status, kXR_NotFound)) return false;
     check_status(status, "open", path);
-    std::string text(4096, '\0');
+    std::vector<uint8_t> chunk(chunk_size);
     uint32_t size = 0;
-    check_status(file.Read(0, text.size(), text.data(), size), "read", path);
+    for (uint64_t offset = 0;; offset += size) {
+      check_status(file.Read(offset, chunk.size(), chunk.data(), size), "read", path);
+      if (size == 0 || !write_chunk({chunk.data(), size})) break;
+    }
     check_status(file.Close(), "close", path);
-    return text.substr(0, size);
+    return true;
   }
 
   bool create_file(const std::string& path, const ChunkSource& read_chunk) const override {
