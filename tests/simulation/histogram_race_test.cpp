@@ -118,6 +118,17 @@ TEST_P(HistogramRace, CoverEveryEventWhileEachStorageNodeStallsInTurn) {
   EXPECT_EQ(count_omitted_events(), 0);
 }
 
+// In run 1, storage:2 and storage:3 rank first.
+TEST_P(HistogramRace, CoverEveryEventIfJoiningNodesDisplaceBothHolders) {
+  start_cluster({"cluster.storage_nodes=4", "trigger.rate=130Hz", "trigger.luminosity_block=60s"},
+                {.has_histograms = true});
+  for (const uint16_t index : {2, 3}) cluster->stop_node({Role::kStorage, index}, StopMode::kKill);
+  simulator.run_for(3s);
+  for (const uint16_t index : {2, 3}) cluster->start_node({Role::kStorage, index});
+  simulator.run_for(15s);
+  EXPECT_EQ(count_omitted_events(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, HistogramRace, testing::Range<uint64_t>(0, 5));
 
 }  // namespace

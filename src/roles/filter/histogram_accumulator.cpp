@@ -38,6 +38,8 @@ void HistogramAccumulator::handle_status(const ManagerStatus& status, Time now) 
     if (const auto entry = connections_.find(node); entry != connections_.end())
       entry->second.writable_time = now;
   }
+  for (const uint16_t node : layout_ ? choose_storage_nodes(now) : std::vector<uint16_t>())
+    connections_.at(node).end_block = status.closed_block_count + kMaxOpenBlockCount;
   const bool has_run_ended = status.run != run_ || status.state == RunState::kStopped;
   std::erase_if(sums_, [&](const auto& entry) {
     return (has_run_ended || entry.first < status.closed_block_count) &&
@@ -47,7 +49,8 @@ void HistogramAccumulator::handle_status(const ManagerStatus& status, Time now) 
   if (std::exchange(run_, status.run) == status.run) return;
   sums_.clear();
   layout_.reset();
-  for (auto& [node, connection] : connections_) connection.has_layout = false;
+  for (auto& [node, connection] : connections_)
+    connection = {.writable_time = connection.writable_time};
 }
 
 void HistogramAccumulator::release_attempts(const ReleaseState& released) {
@@ -147,6 +150,12 @@ bool HistogramAccumulator::send_sums(uint32_t luminosity_block, const HistogramS
   for (const Time min_time : {status_time_, status_time_ - kWritableTimeout})
     std::ranges::copy(choose_storage_nodes(min_time), std::inserter(nodes, nodes.end()));
   if (nodes.empty()) return false;
+  // Added nodes may have displaced both of those that have the block's earlier reports.
+  for (const auto& [node, connection] : connections_) {
+    if (luminosity_block < connection.end_block &&
+        connection.writable_time >= status_time_ - kWritableTimeout)
+      nodes.insert(node);
+  }
   const Bytes packed = encode(sums.pack_sums());
   for (const uint16_t node : nodes) {
     const Bytes layout =

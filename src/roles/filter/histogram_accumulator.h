@@ -45,6 +45,7 @@ class HistogramAccumulator {
   struct StorageConnection {
     bool has_layout = false;
     std::optional<Time> writable_time;  // Of the last status that has called the node writable.
+    uint32_t end_block = 0;  // It may have reports of the lower blocks, so it gets all of theirs.
   };
   struct OpenSums {
     HistogramSums sums;

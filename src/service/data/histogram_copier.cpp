@@ -12,6 +12,9 @@ namespace talvik {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
+// The filters send the last sums of a luminosity block when it closes.
+constexpr Duration kReportDelay = 2s;
+constexpr uint32_t kMaxOpenBlockCount = 3;
 
 /// Throws std::runtime_error if the disk fails, or a node that is up does not answer.
 void copy_run(const Config& config, const LedgerSummary& summary, const Dataset& cluster,
@@ -43,22 +46,47 @@ void copy_run(const Config& config, const LedgerSummary& summary, const Dataset&
 
 }  // namespace
 
+void HistogramCopier::track_open_blocks(const LedgerSummary& summary, uint32_t closed_block_count) {
+  const bool is_open = summary.run > 0 && summary.state != RunState::kStopped;
+  if (open_blocks_) {
+    const bool has_ended = !is_open || open_blocks_->run != summary.run;
+    if (has_ended || open_blocks_->first_block < closed_block_count) {
+      due_runs_.emplace_back(get_monotonic_time() + kReportDelay, open_blocks_->run);
+      open_blocks_->first_block = closed_block_count;
+    }
+    if (has_ended || open_blocks_->end_block <= closed_block_count) open_blocks_.reset();
+  }
+  if (std::exchange(tracked_sequence_, summary.storage_change_sequence) !=
+          summary.storage_change_sequence &&
+      is_open)
+    open_blocks_ = {summary.run, closed_block_count, closed_block_count + kMaxOpenBlockCount};
+}
+
 bool HistogramCopier::update_copies(const Config& config, const LedgerSummary& summary,
-                                    std::vector<RunNumber> runs) {
+                                    std::vector<RunNumber> runs, uint32_t closed_block_count) {
   if (pass_.valid() && pass_.wait_for(0s) == std::future_status::ready) {
     try {
       copied_sequence_ = pass_.get();
+      std::erase_if(due_runs_, [this](const auto& entry) { return entry.first <= pass_time_; });
     } catch (const std::runtime_error& error) {
       retry_time_ = get_monotonic_time() + kRetryInterval;
       if (std::exchange(last_error_, error.what()) != error.what())
         spdlog::info("the copy of the histograms waits: {}", last_error_);
     }
   }
-  if (runs.empty() || summary.get_storage_node(node_.index).down ||
-      copied_sequence_ == summary.storage_change_sequence) {
-    return true;
-  }
-  if (pass_.valid() || get_monotonic_time() < retry_time_) return false;
+  track_open_blocks(summary, closed_block_count);
+  std::erase_if(due_runs_,
+                [&](const auto& entry) { return std::ranges::count(runs, entry.second) == 0; });
+  if (runs.empty() || summary.get_storage_node(node_.index).down) return true;
+  const bool is_copied = copied_sequence_ == summary.storage_change_sequence;
+  const Time now = get_monotonic_time();
+  std::erase_if(runs, [&](RunNumber run) {
+    return is_copied && std::ranges::none_of(due_runs_, [&](const auto& entry) {
+             return entry.first <= now && entry.second == run;
+           });
+  });
+  if (runs.empty() || pass_.valid() || now < retry_time_) return is_copied;
+  pass_time_ = now;
   pass_ = std::async(std::launch::async, [this, config, summary, runs = std::move(runs)] {
     Dataset cluster = open_cluster_source(config, stop_token_);
     cluster.storage_nodes.at(node_.index) =
@@ -66,7 +94,7 @@ bool HistogramCopier::update_copies(const Config& config, const LedgerSummary& s
     for (const RunNumber run : runs) copy_run(config, summary, cluster, node_, run);
     return summary.storage_change_sequence;
   });
-  return false;
+  return is_copied;
 }
 
 }  // namespace talvik

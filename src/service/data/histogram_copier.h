@@ -16,13 +16,28 @@ class HistogramCopier {
 
   /// Starts or ends the work on `runs`, which another thread does. Returns true once that work is
   /// done for the `storage_change_sequence` of `summary`. It logs its failures.
+  /// `closed_block_count` is that of the last run. The blocks that were open at the change are
+  /// copied again once they have closed, which does not affect the result.
   bool update_copies(const Config& config, const LedgerSummary& summary,
-                     std::vector<RunNumber> runs);
+                     std::vector<RunNumber> runs, uint32_t closed_block_count);
 
  private:
+  /// The luminosity blocks whose sums were still growing at the last change.
+  struct OpenBlocks {
+    RunNumber run = 0;
+    uint32_t first_block = 0;
+    uint32_t end_block = 0;
+  };
+
+  void track_open_blocks(const LedgerSummary& summary, uint32_t closed_block_count);
+
   NodeId node_;
   std::stop_token stop_token_;
   std::optional<uint64_t> copied_sequence_;
+  uint64_t tracked_sequence_ = 0;
+  std::optional<OpenBlocks> open_blocks_;
+  std::vector<std::pair<Time, RunNumber>> due_runs_;  // Some of those blocks have closed.
+  Time pass_time_;                                    // The start of the last pass.
   Time retry_time_;
   std::string last_error_;
   std::future<uint64_t> pass_;

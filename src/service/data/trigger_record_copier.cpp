@@ -304,9 +304,12 @@ void TriggerRecordCopier::publish_progress(const LedgerSummary& summary) {
   for (const auto& [number, run] : runs_) {
     if (run.has_histograms) histogram_runs.push_back(number);
   }
-  const bool is_complete = first_unread_run_ > summary.run &&
-                           histogram_copier_.update_copies(config_, summary, histogram_runs) &&
-                           first_uncopied_run > summary.run && !has_scrub && !has_partial_run;
+  const uint32_t block_count =
+      runs_.contains(summary.run) ? runs_.at(summary.run).final_block_count : 0;
+  const bool is_complete =
+      first_unread_run_ > summary.run &&
+      histogram_copier_.update_copies(config_, summary, histogram_runs, block_count) &&
+      first_uncopied_run > summary.run && !has_scrub && !has_partial_run;
   const bool is_open = summary.run > 0 && summary.state != RunState::kStopped;
   const std::lock_guard lock(mutex_);
   copy_deadline_ = kNever;
