@@ -131,11 +131,17 @@ bool Supervisor::release_idle_buffers() {
 
 void Supervisor::update_monitor() {
   const bool awaits_run_end = release_idle_buffers();
-  const bool is_needed = awaits_run_end || signals_.is_stop_requested() ||
-                         !stop_requests_.empty() || !reload_requests_.empty() ||
+  const bool is_stopping = signals_.is_stop_requested() || !stop_requests_.empty();
+  const bool is_needed = awaits_run_end || is_stopping || !reload_requests_.empty() ||
                          !retiring_nodes_.empty() || !stopped_retired_nodes_.empty() ||
                          edit_check_end_;
-  if (std::exchange(is_monitoring_, is_needed) == is_needed) return;
+  // A status without a run may overrule the readouts only if it is newer than their claim.
+  const bool is_lock_held = is_stopping && driver_.get_cluster().is_run_lock_held();
+  const bool is_status_outdated =
+      (is_stopping && !was_stopping_) || (is_lock_held && !was_lock_held_);
+  was_stopping_ = is_stopping;
+  was_lock_held_ = is_lock_held;
+  if (std::exchange(is_monitoring_, is_needed) == is_needed && !is_status_outdated) return;
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
   next_report_time_ = get_monotonic_time() + kWaitMessageInterval;

@@ -94,6 +94,8 @@ class Supervisor {
   std::optional<DirectoryId> directory_id_ = read_directory_id(deployment_.data_directory);
   std::string directory_error_;  // Why follow_data_directory failed last, or empty.
   bool is_monitoring_ = false;
+  bool was_stopping_ = false;  // This and the next are as of the last update_monitor.
+  bool was_lock_held_ = false;
   Time next_report_time_;
   Time next_upgrade_check_time_;
 };
