@@ -84,6 +84,37 @@ def test_wait_while_mount_points_show_the_originals_of_moved_directories(
     assert len(members.check_log()) == 30
 
 
+def exchange_files(first: Path, second: Path) -> None:
+    """Keeps the directories and their files `identity`, as the exchange of two images does."""
+    paths = [path for directory in (first, second) for path in directory.iterdir()
+             if path.name != "identity"]
+    for path in [path.rename(path.with_name(path.name + ".moving")) for path in paths]:
+        path.rename((second if path.parent == first else first) / path.stem)
+
+
+@pytest.mark.parametrize("at_cold_start", [False, True])
+def test_wait_while_most_disks_are_earlier_images(
+        members: DiskCluster, at_cold_start: bool) -> None:
+    members.start_all()
+    images = {member: members.directory / f"image-{member}" for member in (0, 1)}
+    for member, image in images.items():
+        members.kill(*members.members if at_cold_start else [member])
+        shutil.copytree(members.get_data_directory(member), image)
+        members.start_all()
+    members.append_entries(10)
+    members.kill(2)
+    members.append_entries(10)
+    members.kill(0, 1)
+    for member, image in images.items():
+        exchange_files(members.get_data_directory(member), image)
+    members.check_wait(REPLACED)
+    members.kill(0, 1)
+    for member, image in images.items():
+        exchange_files(members.get_data_directory(member), image)
+    members.start_all()
+    assert len(members.check_log()) == 40
+
+
 @pytest.fixture
 def released_members(tmp_path: Path) -> Iterator[DiskCluster]:
     """The directories that record_released_etcd.py has recorded with a build of commit 35c09291."""

@@ -13,7 +13,7 @@ namespace talvik {
 /// The disk of one member. Of two records, the later one compares greater.
 struct DiskRecord {
   uint64_t restoration_sequence = 0;  ///< See LogPosition.
-  uint64_t generation = 0;
+  uint64_t generation = 0;            ///< That of the plan, until record_rejoin raises it.
   std::vector<uint64_t> replaced_ids;
   uint64_t disk_id = 0;  ///< 0 if the member has had no disk.
   TALVIK_FIELDS(restoration_sequence, generation, replaced_ids, disk_id)
@@ -30,6 +30,13 @@ using DiskTable = std::vector<DiskRecord>;
 
 inline DiskRecord get_disk_record(const DiskTable& table, size_t member) {
   return member < table.size() ? table[member] : DiskRecord{};
+}
+
+/// Makes the record of `member` later than that on each earlier image of its disk. The records then
+/// differ in their `generation`, unlike those of a plan.
+inline void record_rejoin(DiskTable& table, size_t member) {
+  table.at(member).generation =
+      std::ranges::max_element(table, {}, &DiskRecord::generation)->generation + 1;
 }
 
 /// Gives `table` each later record of `other`.

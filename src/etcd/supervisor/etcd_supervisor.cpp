@@ -264,7 +264,14 @@ class Supervisor {
       return std::nullopt;
     }
     DiskRecord& record = disks->at(index_);
-    if (record.disk_id == disk_.id) return disks;
+    if (record.disk_id == disk_.id) {
+      DiskTable later_disks = *disks;
+      record_rejoin(later_disks, index_);
+      // A log that takes no write, as at its quota, must not keep its members out.
+      const bool is_written = admin_.commit_transaction(
+          contact, build_swap_transaction(kDisksKey, value, encode(later_disks)));
+      return is_written ? later_disks : disks;
+    }
     if (disk_.may_follow(record)) {
       record.set_disk_id(disk_.id);
       admin_.commit_transaction(contact, build_swap_transaction(kDisksKey, value, encode(*disks)));

@@ -64,6 +64,35 @@ bool lacks_commit_without_majority(const ClusterView& view, size_t member) {
          2 * std::ranges::count_if(view, has_commit) <= std::ssize(view);
 }
 
+/// True if another member has seen `member` join later than its disk says. A plan is no evidence
+/// before its generation has a commit, because the cold start may have failed.
+bool lacks_latest_join(const ClusterView& view, size_t member) {
+  const uint64_t own_generation = get_disk_record(view[member]->disks, member).generation;
+  return std::ranges::any_of(view, [&](const OptionalStatus& status) {
+    const bool has_rejoin =
+        std::ranges::adjacent_find(status->disks, std::not_equal_to(), &DiskRecord::generation) !=
+        status->disks.end();
+    return own_generation < status->last_commit.generation ||
+           (has_rejoin && own_generation < get_disk_record(status->disks, member).generation);
+  });
+}
+
+/// True if most disks are rolled back or new, and that of `member` is rolled back. Their later
+/// versions, such as block-level images, may have commits that no present disk has.
+bool is_in_rolled_back_majority(const ClusterView& view, size_t member) {
+  const auto is_behind = [&](size_t index) {
+    return lacks_latest_join(view, index) && lacks_commit_without_majority(view, index);
+  };
+  size_t behind_count = 0;
+  for (size_t index = 0; index < view.size(); ++index) behind_count += is_behind(index) ? 1 : 0;
+  // `talvik format` and `talvik restore-log` declare that the later versions are lost.
+  const SupervisorStatus& status = *view[member];
+  const DiskRecord record = get_disk_record(status.disks, member);
+  const bool is_declared = status.disk.is_new || record.disk_id == 0 ||
+                           status.restoration_sequence > record.restoration_sequence;
+  return !is_declared && is_behind(member) && 2 * behind_count > view.size();
+}
+
 /// Returns why the directory of a stopped member may not be the one in which it last voted.
 std::string find_disk_defect(const ClusterView& view, size_t member, const DiskRecord& record,
                              const SupervisorStatus& seed) {
@@ -77,7 +106,7 @@ std::string find_disk_defect(const ClusterView& view, size_t member, const DiskR
       status.disk.is_adopted && record.disk_id == 0 &&
       (status.position.generation != seed.position.generation ||
        status.ledger_id != seed.ledger_id || lacks_commit_without_majority(view, member));
-  return is_outdated || !status.disk.may_follow(record)
+  return is_outdated || is_in_rolled_back_majority(view, member) || !status.disk.may_follow(record)
              ? describe_replaced_disk(status.disk.format_command)
              : "";
 }

@@ -52,6 +52,35 @@ TEST(RecoveryPolicy, start_no_log_that_most_members_contradict) {
   EXPECT_EQ(list_forming_members(view), Members{});
 }
 
+// Member 2 has recorded a commit that the others lack, and the rejoin of each of `members`.
+ClusterView create_view_after_rejoins(const Members& members) {
+  ClusterView view = create_stopped_view({{5, 2, 9}, {5, 2, 9}, {5, 2, 9}});
+  for (std::optional<SupervisorStatus>& status : view) {
+    status.value().disk.id = 1;
+    status.value().disks = DiskTable(view.size(), {.generation = 5, .disk_id = 1});
+    status.value().last_entry = status.value().last_commit = {5, &status == &view[2] ? 30U : 20U};
+  }
+  for (const size_t member : members) record_rejoin(view[2].value().disks, member);
+  return view;
+}
+
+TEST(RecoveryPolicy, refuse_majority_of_disks_from_before_their_last_rejoin) {
+  EXPECT_TRUE(find_cold_start_refusal(create_view_after_rejoins({0, 1})));
+  ClusterView view = create_view_after_rejoins({0, 1, 2});
+  view[0].value().disk.is_new = true;
+  EXPECT_TRUE(find_cold_start_refusal(view));
+  view[1].value().disk.is_new = true;
+  EXPECT_FALSE(find_cold_start_refusal(view));
+}
+
+TEST(RecoveryPolicy, accept_one_rolled_back_disk_beside_a_lagging_one) {
+  ClusterView view = create_view_after_rejoins({0});
+  EXPECT_FALSE(find_cold_start_refusal(view));
+  view[2].value().disks =
+      DiskTable(view.size(), {.generation = 7, .disk_id = 1});  // A failed cold start.
+  EXPECT_FALSE(find_cold_start_refusal(view));
+}
+
 TEST(RecoveryPolicy, number_a_generation_above_every_known_one) {
   ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
   view[2] = SupervisorStatus{.nonce = 15, .highest_generation = 40, .timeout_level = 2};
