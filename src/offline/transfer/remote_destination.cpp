@@ -237,7 +237,7 @@ StreamFilePointer RemoteDestination::download_stream_file(const ClaimedDirectory
 RemoteFile RemoteDestination::mirror_raw_file(const ClaimedDirectory& directory,
                                               const fs::path& path) const {
   const std::string target = get_remote_path(directory, path);
-  const RemoteFile uploaded{server_, target, server_->read_attributes(target)};
+  RemoteFile uploaded{server_, target, server_->read_attributes(target)};
   if (path.extension() == ".lost")
     return uploaded.attributes ? uploaded : mirror_file(path, target);
   const auto is_intact = [&](const std::optional<Bytes>& contents) {
