@@ -244,7 +244,8 @@ void StorageCluster::send_manager_messages(Host& host) {
   }
   if (now_ < host.next_status_time) return;
   host.next_status_time = now_ + 50ms;
-  ManagerStatus status{.epoch = 1, .position = position_};
+  ManagerStatus status{
+      .epoch = 1, .position = position_, .repair_reserve_bytes = repair_reserve_bytes};
   for (const auto& other : hosts_) {
     if (other->change.up && other->status.writable) {
       status.writable_storage.push_back(other->id.index);

@@ -63,6 +63,7 @@ class StorageCluster {
 
   bool accept_relocations = true;
   bool stall_disks = false;
+  std::optional<uint64_t> repair_reserve_bytes;      ///< See ManagerStatus.
   bool stall_ledger = false;                         ///< The manager streams no entries.
   std::optional<uint16_t> stalled_maintenance_node;  ///< The jobs of its last queue do not run.
   /// Payloads of this filter begin to arrive and never end.

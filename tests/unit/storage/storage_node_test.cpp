@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/file_replacement.h"
+#include "format/raw_fragments.h"
 #include "ledger/ledger_file.h"
 #include "support/batch_builder.h"
 #include "support/segment_parser.h"
@@ -249,6 +250,16 @@ TEST_F(StorageNodeTest, leave_reserved_space_to_ledger) {
       cluster.run_until([&] { return cluster.get_status(0).archived.sequence > sequence; }));
   cluster.get_disk(0).capacity_bytes *= 2;
   expect_convergence();
+}
+
+TEST_F(StorageNodeTest, leave_space_of_undecided_events_free_of_raw_batches) {
+  cluster.repair_reserve_bytes = cluster.get_disk(0).get_free_bytes();
+  cluster.run_for(200ms);
+  EXPECT_FALSE(cluster.write_batch(0, {1, get_first_raw_event(0), 7}));
+  EXPECT_TRUE(cluster.write_batch(0, kKey));
+  cluster.repair_reserve_bytes.reset();
+  cluster.run_for(200ms);
+  EXPECT_TRUE(cluster.write_batch(0, {1, get_first_raw_event(0), 8}));
 }
 
 TEST_F(StorageNodeTest, archive_after_restart_without_space_for_second_ledger_file) {

@@ -162,8 +162,10 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
     }
   }
   if (!batches_.contains(key)) {
+    // Only decided events close a luminosity block, and so let a transfer free space.
+    const bool is_reserve_kept = arrival.from_peer || is_raw_batch(header.first_event);
     const std::optional<uint64_t> reserve_bytes =
-        arrival.from_peer ? context_.follower.get_status().repair_reserve_bytes : std::nullopt;
+        is_reserve_kept ? context_.follower.get_status().repair_reserve_bytes : std::nullopt;
     if (!writer_.has_room(header.size, reserve_bytes)) return arrival.acknowledge(false, now);
     const uint64_t segment_id = select_segment(arrival, now);
     Segment& segment = segments_.at(segment_id);
