@@ -25,6 +25,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [trigger-path](trigger-path.md): From the trigger hardware to the filters, sooner and at several MHz
 - [trigger-types](trigger-types.md): Trigger types, partial sources and large events
 - [trigger-reservation](trigger-reservation.md): Counting triggers when the trigger loses its disk
+- [recorded-limits](recorded-limits.md): Attempts on six limits that lose data or hang
 - [generator-restarts](generator-restarts.md): The run clock and the stamps of a restarted generator
 - [block-witnesses](block-witnesses.md): Checking a block against every witness, and keeping its times
 - [trigger-lineage](trigger-lineage.md): A replaced trigger disk that returns

@@ -60,7 +60,7 @@ My first version saved corrupt fragments without this, and `test_raise_busy_whil
 
 `RawChecker` makes each simulated run check the rule. Of the seeds below 8,000, it failed one, and now exempts that case, which `SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements` shows. A source with `trigger_types` lags while its readout misses
 the trigger's announcements. The readout keeps a fragment under the number of an event that the source does not answer. That outcome does not lack the source, so the release frees the fragment.
-The readout could only save every unverified fragment, although nearly all of them are in their events.
+The readout could only save every unverified fragment, although nearly all of them are in their events. [It now does](bugs/raw-unverified-fragments.md).
 
 ## A fragment that is later than `readout.gap_timeout`
 

@@ -8,7 +8,7 @@
   A node that fails this search counts as silent, and needs `--give-up`.
 - **Rejected.** A repair that merges the two copies on the storage nodes: it restores a batch only if *every* event has an intact copy, so one event that is damaged twice would still cost all the others.
   A route that returns the damaged bytes: it needs the names of quarantined files in a URL, and sends holes.
-- **Not covered.** An event that is damaged in both copies is lost, even in different fragments. A batch of raw fragments is one stored event, so it is still lost as a whole.
+- **Not covered.** An event that is damaged in both copies is lost, even in different fragments. Raw fragments [were added later](accepted-loss-deletes-raw-fragments.md).
   A file with an unreadable sector makes its node fail the search.
 - **Tests.** `EventSalvageTest.lose_no_event_*` and `lose_only_the_event_that_is_damaged_in_both_copies`.
 - **Cost.** One request to each storage node for each unreadable batch, and only with `--allow-lost-events`.
