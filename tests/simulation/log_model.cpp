@@ -6,6 +6,14 @@ namespace {
 constexpr Duration kMaxRequestTimeout = 200ms;
 constexpr Duration kMaxLateDelay = 600ms;
 
+size_t count_response_bytes(const LogHead& /*head*/) { return 0; }
+
+size_t count_response_bytes(const LogSnapshot& snapshot) {
+  size_t size = snapshot.checkpoint.size();
+  for (const Bytes& entry : snapshot.entries) size += entry.size();
+  return size;
+}
+
 }  // namespace
 
 class LogModel::Client final : public OutcomeLog {
@@ -41,15 +49,25 @@ class LogModel::Client final : public OutcomeLog {
       if (fault != Fault::kLoseRequest) simulator.schedule(delay, std::move(operation));
       return;
     }
-    simulator.schedule(
-        delay, [&process = process_, generation = process_.get_generation(),
-                response_delay = simulator.draw_duration(50us, log_.max_delay_),
-                operation = std::move(operation), callback = std::move(callback)]() mutable {
-          auto result = operation();
-          if (process.get_generation() != generation) return;
-          process.post(response_delay, [result = std::move(result), callback = std::move(callback)](
-                                           Time now) mutable { callback(std::move(result), now); });
-        });
+    auto respond = [&log = log_, &process = process_, generation = process_.get_generation(),
+                    response_delay = simulator.draw_duration(50us, log_.max_delay_),
+                    operation = std::move(operation), callback = std::move(callback)]() mutable {
+      auto result = operation();
+      const size_t size = count_response_bytes(result);
+      log.carry_message(
+          process.get_id().index, false, size,
+          [=, &process, result = std::move(result), callback = std::move(callback)]() mutable {
+            if (process.get_generation() != generation) return;
+            process.post(response_delay,
+                         [result = std::move(result), callback = std::move(callback)](
+                             Time now) mutable { callback(std::move(result), now); });
+          });
+    };
+    log_.carry_message(process_.get_id().index, true,
+                       write != nullptr ? write->entry.size() + write->checkpoint.size() : 0,
+                       [&simulator, delay, respond = std::move(respond)]() mutable {
+                         simulator.schedule(delay, std::move(respond));
+                       });
   }
 
   LogModel& log_;

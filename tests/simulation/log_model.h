@@ -27,6 +27,9 @@ class LogModel {
   std::function<void(const LogWrite&)> on_commit;
   /// Chooses the fault of each operation. `write` is null for a read.
   std::function<Fault(uint16_t manager, const LogWrite* write)> choose_fault;
+  /// Calls `deliver` once a request or response of `size` bytes has crossed the link of `manager`.
+  std::function<void(uint16_t manager, bool is_request, size_t size, Simulator::Task deliver)>
+      carry_message = [](uint16_t, bool, size_t, const Simulator::Task& deliver) { deliver(); };
   Contents contents;
   /// Writes take this long for each byte of their entry, one after another.
   double write_ns_per_byte = 0;

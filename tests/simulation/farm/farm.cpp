@@ -56,6 +56,7 @@ Farm::Farm(Config config, const FarmOptions& options)
         std::make_unique<TriggerHardware>(simulator_, HardwareSettings{}, config_.trigger.rate);
   }
   log_.write_ns_per_byte = options_.costs.commit_ns_per_byte;
+  log_.carry_message = std::bind_front(&LogConnections::carry_message, &log_connections_);
   log_.on_request = [](const LogWrite&) {};
   log_.on_commit = std::bind_front(&Farm::observe_commit, this);
   log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };

@@ -5,6 +5,7 @@
 
 #include "simulation/farm/farm_devices.h"
 #include "simulation/farm/farm_network.h"
+#include "simulation/farm/log_connections.h"
 #include "simulation/farm/message_counts.h"
 #include "simulation/host.h"
 
@@ -63,6 +64,7 @@ class Farm {
   MachineSet machines_;
   FarmContext context_;
   FarmNetwork network_;
+  LogConnections log_connections_{simulator_, network_.get_fabric()};
   LogModel log_;
   std::unique_ptr<TriggerHardware> hardware_;
   std::map<NodeId, DiskTiming> disk_timings_;

@@ -20,8 +20,9 @@ void MessageCounts::count_message(NodeId sender, NodeId receiver, MessageType ty
   ++role_counts_[static_cast<size_t>(sender.role)][static_cast<size_t>(receiver.role)];
   for (const auto& [role, direction] :
        {std::pair<Role, std::string_view>(sender.role, "sent"), {receiver.role, "received"}}) {
-    if (role != Role::kManager && role != Role::kTrigger) continue;
+    if (role != Role::kManager && role != Role::kTrigger && role != Role::kStorage) continue;
     TypeCount& entry = type_counts_[{role, direction, type}];
+    entry.byte_count += body.size();
     if (entry.count++ > 0) continue;
     entry.name = get_message_name({sender, receiver, type, {body.begin(), body.end()}});
   }
@@ -47,6 +48,8 @@ nlohmann::ordered_json MessageCounts::summarize_rates(Duration duration) const {
     if (rates.is_null()) rates["all"] = 0;
     rates["all"] = rates["all"].get<int64_t>() + get_rate(entry.count);
     rates[entry.name] = get_rate(entry.count);
+    report[fmt::format("{}_{}_bytes_per_s", get_role_name(role), direction)][entry.name] =
+        get_rate(entry.byte_count);
   }
   return report;
 }

@@ -7,7 +7,7 @@
 
 namespace talvik::simulation {
 
-/// Counts messages by pair of roles, and those of the managers and the trigger also by type.
+/// Counts messages by pair of roles, and by type for the managers, the trigger and storage.
 class MessageCounts {
  public:
   void count_message(NodeId sender, NodeId receiver, MessageType type, ByteView body);
@@ -18,6 +18,7 @@ class MessageCounts {
   struct TypeCount {
     std::string name;
     uint64_t count = 0;
+    uint64_t byte_count = 0;  // Of the bodies.
   };
 
   std::array<std::array<uint64_t, kRoleCount>, kRoleCount> role_counts_{};  // Sender, receiver.
