@@ -148,6 +148,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [worst-farms](worst-farms.md): The worst generated farms
 - [overload-tests](overload-tests.md): Twice the load of each resource
 - [readout-overload](readout-overload.md): A readout's link or processor at a half and at a tenth of its load
+- [overload-of-manager](overload-of-manager.md): The manager admits what its link and processor deliver
 - [failure-costs](failure-costs.md): What each failure costs
 - [soak](soak.md): Do memory and disk use stay level?
 - [flesnet-comparison](flesnet-comparison.md): A comparison with flesnet

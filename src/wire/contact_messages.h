@@ -44,6 +44,15 @@ struct StandbyConnections {
   TALVIK_FIELDS(absent_peers)
 };
 
+/// Active manager to the standbys, while its write to the log is late, and its own queue may be the
+/// cause. It replaces the previous one.
+struct TakeoverDeferral {
+  static constexpr MessageType kType = MessageType::kTakeoverDeferral;
+  uint64_t epoch = 0;
+  Duration duration{};  ///< For this long, an unchanged log is no reason for a takeover.
+  TALVIK_FIELDS(epoch, duration)
+};
+
 /// Active manager to the standbys, before it resigns in favour of one of them.
 struct Succession {
   static constexpr MessageType kType = MessageType::kSuccession;

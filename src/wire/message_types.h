@@ -40,6 +40,7 @@ enum class MessageType : uint16_t {
   kWitnessRequest,
   kStartWitness,
   kManagerWait,
+  kTakeoverDeferral,
   kSuccession = 55,
   kReadoutContacts,
   kStandbyConnections,

@@ -183,11 +183,12 @@ struct StorageStatus {
   uint64_t checked_sequence = 0;
   bool lacks_trigger_record = false;  ///< It has yet to copy the file of a closed block.
   TriggerCopyCheck trigger_copy;
+  bool is_link_full = false;  ///< Batches wait for credit because of its link.
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, capacity_bytes,
                 stored_bytes, unsynced_bytes, counters, lost_events, lost_ledger_file_count,
                 unavailable_batch_count, mean_event_bytes, disk_health, checked_sequence,
-                lacks_trigger_record, trigger_copy)
+                lacks_trigger_record, trigger_copy, is_link_full)
 };
 
 /// Manager to storage: consecutive committed entries, encoded.

@@ -66,9 +66,13 @@ struct TriggerControl {
   uint64_t unmask_id = 0;
   std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
   TriggerOutage outage;
+  /// The end of the last TriggerRecords that has arrived, and the number of further events whose
+  /// records the trigger may send.
+  EventNumber received_end = 0;
+  uint64_t record_credit = UINT64_MAX;
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
                 has_seen_start, state_changes, confirmed_age, failed_sources, unmask_sources,
-                unmask_id, storage_limit, outage)
+                unmask_id, storage_limit, outage, received_end, record_credit)
 };
 
 }  // namespace talvik

@@ -121,6 +121,7 @@ Bytes append_rare_messages(Bytes history, const Message& message) {
     append_step(history, other, CensusResult{1, {kTriggerId}});
     append_step(history, other, Succession{1});
     append_step(history, other, StandbyConnections{{kTriggerId}});
+    append_step(history, other, TakeoverDeferral{1, 100ms});
     append_step(history, {Role::kFilter, 0}, ReadoutContacts{{0}, {1}});
   } else if (message.receiver.role == Role::kFilter &&
              (peer.role == Role::kFilter || message.type == PoolLayout::kType)) {

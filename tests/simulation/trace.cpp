@@ -76,21 +76,21 @@ std::string describe_body(const Message& message) {
 std::string describe_message(const Message& message) {
   return fmt::format(
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
-      describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
-                    TriggerRecords, AnnouncementRequest, EvidenceRequest, FragmentEvidence,
-                    HoldConfirmation, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
-                    FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
-                    Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd,
-                    CensusRequest, WitnessRequest, StartWitness, ManagerWait, CensusResult,
-                    Succession, ReadoutContacts, StandbyConnections, HeldBlock, SelectionRequest,
-                    SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement,
-                    BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
-                    CreditPoll, CreditPollResult, WriteQueueHeartbeat, BatchWriteResult,
-                    StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
-                    LedgerFileResponse, RawWrite, RawReport, RawCommit, FetchRequest, FetchResponse,
-                    CopyRequest, CopyResponse, FilterExclusion, PoolLayout, SlotOffer, PoolProbe,
-                    SlotDemand, SlotGrant, SelectionTask, SelectionResult, WinningEvents,
-                    HistogramReport, HistogramTotals, RestartRequest, RestartReport>(message));
+      describe_body<
+          ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus, TriggerRecords,
+          AnnouncementRequest, EvidenceRequest, FragmentEvidence, HoldConfirmation,
+          RunSummaryRequest, RunSummaryResponse, ReadoutStatus, FragmentRequest, FragmentResponse,
+          PullProbe, PullEcho, FilterStatus, Assignment, Cancellation, OutcomeReport,
+          ProgressReport, ReportEnd, CensusRequest, WitnessRequest, StartWitness, ManagerWait,
+          CensusResult, Succession, ReadoutContacts, StandbyConnections, TakeoverDeferral,
+          HeldBlock, SelectionRequest, SelectionStatus, DescriptionRequest, DescriptionResponse,
+          MenuAnnouncement, BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit,
+          WriteCreditReturn, CreditPoll, CreditPollResult, WriteQueueHeartbeat, BatchWriteResult,
+          StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest, LedgerFileResponse,
+          RawWrite, RawReport, RawCommit, FetchRequest, FetchResponse, CopyRequest, CopyResponse,
+          FilterExclusion, PoolLayout, SlotOffer, PoolProbe, SlotDemand, SlotGrant, SelectionTask,
+          SelectionResult, WinningEvents, HistogramReport, HistogramTotals, RestartRequest,
+          RestartReport>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

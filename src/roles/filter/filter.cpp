@@ -100,6 +100,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
                                      [&](const PoolProbe& probe) {
                                        if (probe.source) puller_.test_source(*probe.source, now);
                                        status_time_ = {};
+                                       is_polled_ = true;
                                      }) ||
          dispatch_message<Cancellation>(frame, [&](const Cancellation& cancellation) {
            if (!is_current(cancellation.epoch, cancellation.run)) return;
@@ -150,6 +151,7 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   const uint16_t previous_source_count = manager_.get_status().source_count;
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale) return;
+  is_polled_ = true;
   if (std::exchange(run_, status.run) != status.run || status.state == RunState::kStopped ||
       status.source_count != previous_source_count) {
     for (const std::shared_ptr<Attempt>& attempt : attempts_) cancel_attempt(*attempt);
@@ -287,10 +289,12 @@ bool Filter::has_urgent_status(size_t unbuilt_count) const {
 }
 
 Time Filter::get_report_time(size_t unbuilt_count) const {
-  const Duration status_interval =
-      has_urgent_status(unbuilt_count) ? sender_.get_report_interval() : kIdleStatusTimeout;
-  return std::min(sender_.get_due_time(!attempts_.empty()),
-                  status_time_ + std::min(status_interval, kIdleStatusTimeout));
+  const Time due_time = sender_.get_due_time(!attempts_.empty());
+  if (has_urgent_status(unbuilt_count))
+    return std::min(due_time,
+                    status_time_ + std::min(sender_.get_report_interval(), kIdleStatusTimeout));
+  // The manager sets the rate of the routine statuses by that of its own.
+  return is_polled_ ? std::min(due_time, status_time_ + kIdleStatusTimeout) : due_time;
 }
 
 // True if a report that is sent anyway should include the status.
@@ -304,6 +308,7 @@ bool Filter::is_status_stale(Time now) const {
 
 void Filter::send_status(Time now) {
   status_time_ = now;
+  is_polled_ = false;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
   counters_.datagram_faults = transport_.get_datagram_faults();
   load_meter_.update_load(now);

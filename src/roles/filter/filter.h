@@ -67,6 +67,7 @@ class Filter final : public Node {
   FilterExclusion exclusion_;
   FilterStatus status_;                     // As last sent.
   std::optional<SourceId> slowest_source_;  // At that time.
+  bool is_polled_ = false;  // The manager has asked for a status since `status_time_`.
   Time status_time_;
 };
 

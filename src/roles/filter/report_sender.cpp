@@ -15,7 +15,7 @@ constexpr size_t kMaxEventBytes = 16;
 void ReportSender::handle_assignment(const Assignment& assignment, bool is_only_block, Time now) {
   policy_ = assignment.report_policy;
   clock_offset_ = assignment.send_time - now.time_since_epoch();
-  if (is_only_block) report_time_ = now;
+  if (is_only_block && !has_verdicts_) report_time_ = now;
   while (!entries_.empty() &&
          remove_released_events(entries_.front(), {assignment.decided_below})) {
     entries_.pop_front();

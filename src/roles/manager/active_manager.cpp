@@ -19,9 +19,18 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kStatusInterval = 50ms;
 // For storage nodes, while their answers would queue with the reports of the filters.
 constexpr Duration kCongestedStatusInterval = 150ms;
+// For the trigger and the storage nodes, whose timeouts allow no more.
+constexpr Duration kOverloadedStatusInterval = 100ms;
+// The trigger records that may be on their way. Each quarter is acknowledged at once.
+constexpr uint64_t kRecordWindow = 1 << 15;
+// An overloaded manager takes only the records of the events that it will assign within this time.
+constexpr Duration kRecordLookahead = 500ms;
+constexpr uint64_t kMinLookaheadEvents = 1024;
 constexpr Duration kProgressInterval = 1ms;
 // A gap this long between checks means that the manager itself was paused.
 constexpr Duration kPauseThreshold = 500ms;
+// So does a queue in which a message may be this late: no silence is the peer's then.
+constexpr Duration kMaxTimeoutAllowance = 1s;
 constexpr Duration kMinEpochDuration = 1s;
 // The sums of a lost filter never arrive.
 constexpr Duration kHistogramTimeout = 3s;
@@ -127,6 +136,7 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     const Time send_time = std::clamp(Time(end.manager_time), start_time_, now);
     scheduler_.get_filters().handle_report_end(filter, send_time, now);
     receive_delay_.add_round_trip(now - send_time);
+    admission_.add_echo(send_time, now);
     assignments_.add_filter(filter);
   };
   const auto is_open = [this](RunNumber run) {
@@ -206,13 +216,18 @@ bool ActiveManager::handle_trigger_message(const Frame& frame, Time now) {
   is_progress_stale_ = true;
   const auto handle_records = [&](TriggerRecords& records) {
     if (records.span && !records.span->is_valid()) return false;
+    if (records.span) received_end_ = records.span->events.end;
     if (is_current_run(records.run)) {
       if (records.span) recovery_.handle_triggers(*records.span);
       clock_.handle_records(std::move(records), ledger_.decided_below, now);
     }
+    if (received_end_ >= acknowledged_end_ + kRecordWindow / 4)
+      send_trigger_status(create_status(now), now);
     return true;
   };
   const auto handle_status = [&](TriggerStatus& status) {
+    if (status.echoed_send_time)
+      admission_.add_echo(std::max(Time(*status.echoed_send_time), start_time_), now);
     if (!is_current_run(status.run)) return;
     clock_.handle_status(status, now);
     trigger_.update(std::move(status), now);
@@ -302,7 +317,10 @@ Time ActiveManager::advance(Time now) {
 
 void ActiveManager::run_periodic_checks(Time now) {
   const Duration interval = now - std::exchange(check_time_, now);
-  if (interval > kPauseThreshold) {
+  admission_.update_state(bottleneck_.get_manager_utilization(),
+                          clock_.get_oldest_event_age(now) > settings_.latency_limit, now);
+  replica_.set_queue_allowance(admission_.get_allowance(), admission_.get_interval_factor());
+  if (interval > kPauseThreshold || admission_.get_allowance() > kMaxTimeoutAllowance) {
     sources_.restart_timeouts(now);
     storage_.restart_timeouts(now);
   }
@@ -434,11 +452,22 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .is_storage_absent = storage_.is_absent()};
 }
 
+uint64_t ActiveManager::get_record_credit() const {
+  if (!admission_.is_overloaded()) return kRecordWindow;
+  const auto event_count =
+      static_cast<uint64_t>(admission_.count_admitted_events(kRecordLookahead));
+  const EventNumber end = scheduler_.get_next_event() + std::max(event_count, kMinLookaheadEvents);
+  return std::min(EventInterval{received_end_, end}.count_events(), kRecordWindow);
+}
+
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(ledger_, status.run_time,
                                      status.trigger.emplace(create_trigger_control(ledger_)), now);
   status.trigger->confirmed_age = now - replica_.get_confirmation_time();
   status.trigger->outage = bottleneck_.get_trigger_outage(now);
+  if (is_overloaded()) status.released.limit_gaps(0);
+  status.trigger->received_end = acknowledged_end_ = received_end_;
+  status.trigger->record_credit = get_record_credit();
   recovery_.fill_control(*status.trigger);
   storage_.set_unsaved_raw_bytes(raw_batches_.count_unsaved_bytes());
   status.trigger->storage_limit = storage_.get_trigger_limit(
@@ -467,7 +496,9 @@ void ActiveManager::broadcast_status(Time now) {
   scheduler_.get_status_sender().set_status(
       status, std::exchange(filter_sources_, filter_sources) != filter_sources || has_changed,
       settings_.members.filter_count);
-  if (!has_changed && now < broadcast_time_ + kStatusInterval) return;
+  const Duration interval =
+      admission_.is_overloaded() ? kOverloadedStatusInterval : kStatusInterval;
+  if (!has_changed && now < broadcast_time_ + interval) return;
   broadcast_state_ = std::move(state);
   broadcast_time_ = now;
 

@@ -41,6 +41,7 @@ class ActiveManager {
   /// True if all nodes have fallen silent, so that a standby may do better.
   bool is_isolated(Time now) const;
   Duration get_receive_delay() const { return receive_delay_.get_delay(); }
+  bool is_overloaded() const { return admission_.is_overloaded() || admission_.is_congested(); }
   void fill_cluster_status(ClusterStatus& status, Time now) const;
   void set_limiting_etcd_member(std::optional<uint16_t> member) {
     bottleneck_.set_silent_etcd_member(member);
@@ -64,6 +65,7 @@ class ActiveManager {
   void write_entry(Time now);
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
+  uint64_t get_record_credit() const;
   void send_trigger_status(ManagerStatus status, Time now);
 
   // In cluster_status.cpp.
@@ -82,6 +84,7 @@ class ActiveManager {
   StorageMonitor storage_;
   DiskRecorder disks_{ledger_};
   Scheduler scheduler_;
+  AdmissionControl& admission_ = scheduler_.get_admission();
   PoolPlanner pools_;
   QualityMonitor quality_{scheduler_.get_filters()};
   MenuController menus_;
@@ -111,6 +114,8 @@ class ActiveManager {
   SourceMonitor::Progress progress_;
   bool is_progress_stale_ = true;
   Time progress_time_;
+  EventNumber received_end_ = 0;      // Of the last TriggerRecords.
+  EventNumber acknowledged_end_ = 0;  // Its value in the last status for the trigger.
 
   Bytes broadcast_state_;  // The encoded part of the last status that filters depend on.
   std::pair<std::vector<SourceId>, std::vector<SourceId>> filter_sources_;  // Serving and probed.

@@ -53,6 +53,8 @@ bool Manager::handle_message(const Frame& frame, Time now) {
   }
   if (frame.peer.role == Role::kManager) {
     return census_.handle_message(frame, now) ||
+           dispatch_message<TakeoverDeferral>(
+               frame, [&](const auto& deferral) { replica_.handle_deferral(deferral, now); }) ||
            dispatch_message<StandbyConnections>(frame, [&](const StandbyConnections& report) {
              standbys_.handle_report(frame.peer.index, report, connected_peers_, now);
            });
@@ -89,7 +91,7 @@ void Manager::detect_stall(Time now) {
 
 Time Manager::advance_role(Time now) {
   if (active_ && settings_.manager_count > 1 && replica_.is_writable() &&
-      now >= isolation_check_time_) {
+      !active_->is_overloaded() && now >= isolation_check_time_) {
     isolation_check_time_ = now + kIsolationCheckInterval;
     resign_if_cut_off(now);
   }
@@ -101,7 +103,12 @@ Time Manager::advance_role(Time now) {
   }
   active_->set_limiting_etcd_member(etcd_health_.limiting_member);
   const Time deadline = active_->advance(now);
-  return std::min(deadline, replica_.advance_writes(now));
+  const Time write_time = replica_.advance_writes(now);
+  if (const std::optional<TakeoverDeferral> deferral = replica_.create_deferral(now)) {
+    for (const uint16_t index : connected_managers_)
+      transport_.send({Role::kManager, index}, *deferral);
+  }
+  return std::min(deadline, write_time);
 }
 
 Time Manager::send_wait_cause(Time now) {

@@ -16,6 +16,9 @@
 namespace talvik::storage {
 namespace {
 
+constexpr Duration kMaxStatusInterval = 150ms;
+constexpr Duration kMaxManagerStatusDelay = 5s;
+
 /// Routes messages to the parts of the role, and reports their state to the manager.
 class StorageNode final : public Node {
  public:
@@ -165,6 +168,7 @@ class StorageNode final : public Node {
 
   void send_status(Time now) {
     status_requested_ = false;
+    status_time_ = now;
     const DiskHealth disk_health = monitor_.sample_health(now);
     const LedgerPosition archived = context_.ledger.position;
     const TriggerCopyProgress copy_progress = get_copy_progress_();
@@ -195,7 +199,8 @@ class StorageNode final : public Node {
         .disk_health = disk_health,
         .checked_sequence = get_checked_sequence(),
         .lacks_trigger_record = !has_trigger_record(copy_progress),
-        .trigger_copy = copy_progress.check});
+        .trigger_copy = copy_progress.check,
+        .is_link_full = credits_.is_link_full()});
   }
 
   bool has_trigger_record(const TriggerCopyProgress& progress) const {
@@ -275,6 +280,10 @@ class StorageNode final : public Node {
       const StandingCredit credit = synced ? issue_standing_credit(time) : StandingCredit{};
       context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation, credit});
     };
+    // The manager's status may be waiting behind such batches, which must not make this node
+    // silent.
+    status_requested_ |= now >= status_time_ + kMaxStatusInterval &&
+                         now < context_.follower.get_status_time() + kMaxManagerStatusDelay;
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
     if (!arrival) return acknowledge(false, now);
     if (context_.ledger.is_decided(key)) {
@@ -389,6 +398,7 @@ class StorageNode final : public Node {
   std::optional<std::pair<NodeId, ManagerStatus>> early_status_;  // Waits for the archive.
   MovingAverage mean_event_bytes_{/*window=*/64};
   bool status_requested_ = false;
+  Time status_time_;
   uint64_t invalid_batch_count_ = 0;
   size_t verified_size_ = 0;  // Of the frame that is being handled.
   uint64_t other_run_message_count_ = 0;

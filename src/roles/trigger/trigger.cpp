@@ -516,8 +516,15 @@ void Trigger::update_progress(Time now) {
 void Trigger::send_records(Time now) {
   if (!manager_.is_connected()) return;
   EventNumber& first = run_.delivered_end;
-  for (first = std::max(first, triggers_.get_events().first); first < run_.deliverable_end;) {
-    const EventNumber end = std::min(run_.deliverable_end, first + kMaxMessageEvents);
+  if (first < triggers_.get_events().first || first == 0)
+    first = run_.received_end = triggers_.get_events().first;
+  const TriggerControl& control = get_control();
+  if (control.received_end <= first)
+    run_.received_end = std::max(run_.received_end, control.received_end);
+  const EventNumber credit_end =
+      run_.received_end + std::min(control.record_credit, UINT64_MAX - run_.received_end);
+  for (const EventNumber max_end = std::min(run_.deliverable_end, credit_end); first < max_end;) {
+    const EventNumber end = std::min(max_end, first + kMaxMessageEvents);
     const TriggerRecords records{run_.number, run_.driver->get_run_time(now),
                                  slice_span(*triggers_.find_span(first), {first, end}),
                                  incarnation_};

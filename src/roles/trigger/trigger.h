@@ -64,6 +64,7 @@ class Trigger final : public Node {
     std::deque<std::pair<Time, EventNumber>> delayed_limits;
     EventNumber deliverable_end = 0;  // The manager may get the lower events.
     EventNumber delivered_end = 0;    // On the present connection to the manager.
+    EventNumber received_end = 0;     // Likewise. The manager's record credit counts from it.
     StorageLimit storage_limit;
     EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
     uint64_t outage_count = 0;       // The triggers of an outage that are not charged to credit.

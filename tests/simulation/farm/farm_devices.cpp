@@ -194,12 +194,17 @@ class Selection final : public SelectionModel {
     const Duration cpu_time = extra_time - sleep_time + context_.costs.slot_overhead +
                               get_byte_time(task.event_size, context_.costs.selection_ns_per_byte);
     if (machine_ != nullptr) machine_->get_cores().occupy_core(cpu_time);
-    const Duration time = sleep_time + from_seconds(to_seconds(cpu_time) / speed_);
+    const Duration time = sleep_time + from_seconds(to_seconds(cpu_time) / get_speed());
     EventResult result{.event_index = task.index,
                        .selection_time = std::min(time, settings_.timeout)};
     result.verdict.error = time > settings_.timeout;
     if (is_accepted && !result.verdict.error) result.verdict.fired_paths = {0};
     return result;
+  }
+
+  // A slowdown of the filter's thread is one of its workers too.
+  double get_speed() const {
+    return speed_ * (to_seconds(initial_second_) / to_seconds(process_.scale_cpu_time(1s)));
   }
 
   Duration draw_mean_time(Random& random) const {
@@ -217,6 +222,7 @@ class Selection final : public SelectionModel {
   Process& process_;
   Machine* machine_;
   double speed_;
+  Duration initial_second_ = process_.scale_cpu_time(1s);
   FactorDistribution time_factors_;
   ZeroedMemory memory_;
   uint32_t free_slot_count_;

@@ -33,21 +33,22 @@ class FarmNetwork::Channel final : public TcpStream {
         reader_(reader) {}
 
   Channel* opposite = nullptr;
-  Duration delivery_time{};  ///< When bytes last arrived in order.
+  Duration delivery_time{};  ///< When bytes of a readout or of a payload last arrived in order.
 
   Process& get_receiver() const { return process_; }
   size_t get_unflushed_size() const { return end_offset_ - flushed_offset_; }
+  size_t take_unflushed_size() { return end_offset_ - std::exchange(flushed_offset_, end_offset_); }
 
   /// `bytes` holds the body and then the payload.
   void queue_message(MessageType type, size_t body_size, Bytes bytes) {
     end_offset_ += kFrameHeaderSize + bytes.size();
+    if (bytes.size() > body_size) payload_end_offset_ = end_offset_;
     messages_.push_back({type, body_size, end_offset_, std::move(bytes)});
   }
 
   /// The queued messages enter the stream `delay` after `time`.
   void flush_messages(Duration time, Duration delay) {
-    const size_t size = get_unflushed_size();
-    flushed_offset_ = end_offset_;
+    const size_t size = take_unflushed_size();
     if (delay == 0ns) return write_bytes(size, time);
     Simulator& simulator = network_.simulator_;
     simulator.schedule(time + delay - simulator.get_time(),
@@ -73,7 +74,10 @@ class FarmNetwork::Channel final : public TcpStream {
   }
 
   void handle_delivery() override {
-    delivery_time = network_.simulator_.get_time();
+    if (std::exchange(seen_offset_, get_delivered_offset()) < payload_end_offset_ ||
+        sender_id_.role == Role::kReadout) {
+      delivery_time = network_.simulator_.get_time();
+    }
     if (!has_message_below(get_delivered_offset()) || std::exchange(is_submitted_, true)) return;
     if (reader_ == nullptr) return process_.submit([this](Time) { receive_messages(); });
     reader_->request_read(process_.scale_cpu_time(network_.costs_.receive_time), [this] {
@@ -131,6 +135,8 @@ class FarmNetwork::Channel final : public TcpStream {
   uint64_t end_offset_ = 0;
   uint64_t flushed_offset_ = 0;
   uint64_t read_offset_ = 0;  // Of `reader_`.
+  uint64_t seen_offset_ = 0;
+  uint64_t payload_end_offset_ = 0;  // Of the last message with a payload.
   bool is_submitted_ = false;
   bool is_deferred_ = false;
 };
@@ -298,8 +304,9 @@ class FarmNetwork::Port final : public Transport {
 
   Time get_payload_progress_time(NodeId peer, Time now) override {
     const Channel* channel = get_peer(peer).channel;
-    if (channel == nullptr || peer.role != Role::kReadout) return {};
-    return now - (process.get_work_end_time() - channel->opposite->delivery_time);
+    if (channel == nullptr) return {};
+    return now - (process.get_work_end_time() -
+                  std::max(channel->delivery_time, channel->opposite->delivery_time));
   }
 
   bool check_datagram_path(NodeId peer, Time /*now*/) override {
@@ -339,8 +346,14 @@ class FarmNetwork::Port final : public Transport {
         costs.send_time + get_byte_time(channel.get_unflushed_size(), costs.send_ns_per_byte);
     const NodeId peer = channel.get_receiver().get_id();
     if (IoThreadModel* thread = find_io_thread(peer)) {
-      return channel.flush_messages(
-          thread->run_call(process.get_work_end_time(), process.scale_cpu_time(duration)), 0ns);
+      // The thread goes on reading until the node's batch has ended.
+      Simulator& simulator = network_.simulator_;
+      return simulator.schedule(process.get_work_end_time() - simulator.get_time(),
+                                [&simulator, &channel, thread, size = channel.take_unflushed_size(),
+                                 time = process.scale_cpu_time(duration)] {
+                                  channel.write_bytes(size,
+                                                      thread->run_call(simulator.get_time(), time));
+                                });
     }
     process.consume_cpu(duration);
     channel.flush_messages(process.get_work_end_time(),

@@ -73,9 +73,10 @@ struct LatencySamples {
   LatePeriodFinder late_periods, late_accepted_periods;  // Without incomplete events.
   Samples all, accepted, timely_accepted, overhead, accepted_commit, first_third, last_third;
   std::array<Samples, kStageNames.size()> stages, late_stages;
-  std::vector<uint64_t> late_counts;    // By second of the run.
-  std::vector<uint64_t> commit_counts;  // Likewise.
-  ordered_json worst_event;             // With the highest latency beyond its selection.
+  std::vector<uint64_t> late_counts;      // By second of the run.
+  std::vector<uint64_t> commit_counts;    // Likewise.
+  std::vector<uint64_t> accepted_counts;  // Likewise.
+  ordered_json worst_event;               // With the highest latency beyond its selection.
   double worst_overhead = 0;
   uint64_t incomplete_count = 0;
   uint64_t reassigned_count = 0;
@@ -91,6 +92,8 @@ struct LatencySamples {
     steady_commit_count += commit_time > duration / 3 && commit_time <= duration ? 1 : 0;
     commit_counts.resize(std::max<size_t>(commit_counts.size(), commit_time / 1s + 1));
     ++commit_counts[commit_time / 1s];
+    accepted_counts.resize(commit_counts.size());
+    accepted_counts[commit_time / 1s] += event.is_accepted ? 1 : 0;
     reassigned_count += event.assignment_count > 1 ? 1 : 0;
     if (latency > kMaxLatency) {
       late_counts.resize(std::max<size_t>(late_counts.size(), event.trigger_time / 1s + 1));
@@ -154,6 +157,7 @@ ordered_json summarize_latencies(const EventTimeline& timeline, Duration duratio
       {"decided_by_second", samples.commit_counts},
       {"max_undecided", count_max_undecided(timeline)},
       {"accepted", samples.accepted.size()},
+      {"accepted_by_second", samples.accepted_counts},
       {"incomplete", samples.incomplete_count},
       {"reassigned", samples.reassigned_count},
       {"reassigned_fraction", static_cast<double>(samples.reassigned_count) /

@@ -17,7 +17,8 @@ void LogConnections::carry_message(uint16_t manager, bool is_request, size_t siz
   if (client.link.outbound.rate == 0) return deliver();
   // No partition names this node.
   Attachment& log =
-      log_attachments_.try_emplace(manager, Attachment{{Role::kEtcd, UINT16_MAX}, {}, client.uplink})
+      log_attachments_
+          .try_emplace(manager, Attachment{{Role::kEtcd, UINT16_MAX}, {}, client.uplink})
           .first->second;
   streams_
       .try_emplace({manager, is_request}, simulator_, fabric_, is_request ? client : log,

@@ -30,6 +30,7 @@ class Limit(NamedTuple):
     causes: tuple[str, ...]  # The prefixes of the keys of `dead_time_by_cause` that are true.
     settings: tuple[str, ...] = ()
     model_settings: tuple[str, ...] = ()
+    count_key: str = "decided_by_second"  # The events that `rate_hz` counts.
 
     @property
     def capacity_hz(self):
@@ -64,7 +65,7 @@ def simulate_limit(limit):
 
 def check_goodput(limit, report):
     # The first second still commits events that were built before the limit.
-    counts = report["decided_by_second"][START_S + 1:END_S]
+    counts = report[limit.count_key][START_S + 1:END_S]
     assert statistics.mean(counts) >= MIN_GOODPUT_BY_SHARE[limit.share] * limit.capacity_hz, counts
     assert statistics.mean(counts) <= 1.05 * limit.capacity_hz, "the limit is not the bottleneck"
 
@@ -89,7 +90,7 @@ def check_oldest_event(limit, report):
 
 def check_recovery(limit, report):
     # The Poisson count of one second has a relative deviation of rate_hz ** -0.5.
-    counts = report["decided_by_second"][END_S + 1:RUN_DURATION_S]
+    counts = report[limit.count_key][END_S + 1:RUN_DURATION_S]
     assert min(counts) >= limit.rate_hz - 4 * limit.rate_hz ** 0.5, counts
 
 

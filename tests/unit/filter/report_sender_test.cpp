@@ -39,6 +39,14 @@ class ReportSenderTest : public testing::Test {
   Assignment assignment{.run = 1, .events = {0, kMaxBlockEvents}};
 };
 
+TEST_F(ReportSenderTest, postpone_no_unsent_verdict_for_a_new_block) {
+  assignment.report_policy = {100ms};
+  sender.handle_assignment(assignment, true, Time(1s));
+  sender.add_rejected(assignment, {}, {});
+  sender.handle_assignment(assignment, true, Time(1090ms));
+  EXPECT_EQ(sender.get_due_time(true), Time(1100ms));
+}
+
 TEST_F(ReportSenderTest, split_largest_block_in_which_every_path_fires) {
   const PathList paths = list_indices(kMaxPathCount);
   sender.add_build(assignment, {});

@@ -31,7 +31,9 @@ class FilterStatusSenderTest : public testing::Test {
   RecordingTransport transport;
   LedgerState ledger;
   WinNotifier wins{ledger, transport};
-  FilterStatusSender sender{transport, wins};
+  FilterTable filters{2000, 250ms};
+  AdmissionControl admission{250ms};
+  FilterStatusSender sender{transport, wins, filters, admission};
   Time now{1h};
 };
 

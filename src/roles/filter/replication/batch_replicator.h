@@ -29,7 +29,10 @@ class BatchReplicator {
   BatchReplicator(FailureDomains domains, Transport& transport, uint64_t seed);
 
   void set_domains(FailureDomains domains);
-  void set_filter_count(uint16_t count) { standing_credits_.set_filter_count(count); }
+  void set_filter_count(uint16_t count) {
+    standing_credits_.set_filter_count(count);
+    prober_.set_filter_count(count);
+  }
   void handle_connect(uint16_t node);
   void handle_disconnect(uint16_t node);
   /// `nodes` is ManagerStatus::writable_storage.

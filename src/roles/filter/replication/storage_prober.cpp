@@ -2,10 +2,16 @@
 
 namespace talvik {
 
+// During an overload of storage every filter probes, on links that are already full.
+void StorageProber::set_filter_count(uint16_t count) {
+  constexpr Duration kFarmProbeInterval = 2500us;
+  interval_ = std::max(kFarmProbeInterval * count, kStorageSilenceTimeout);
+}
+
 void StorageProber::probe_node(uint16_t node, Time now) {
   const auto [entry, is_first] = probes_.try_emplace(node);
   Probe& probe = entry->second;
-  if (!is_first && (!probe.is_answered || now < probe.send_time + kStorageSilenceTimeout)) return;
+  if (!is_first && (!probe.is_answered || now < probe.send_time + interval_)) return;
   probe = {now};
   transport_.send({Role::kStorage, node}, CreditPoll{now.time_since_epoch()});
 }

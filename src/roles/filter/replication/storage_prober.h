@@ -12,6 +12,8 @@ class StorageProber {
  public:
   explicit StorageProber(Transport& transport) : transport_(transport) {}
 
+  /// All filters together send a node at most 400 probes a second.
+  void set_filter_count(uint16_t count);
   /// Sends at most one probe in kStorageSilenceTimeout, and none while one is unanswered.
   void probe_node(uint16_t node, Time now);
   /// Returns false if `result` is not the answer to a probe.
@@ -26,6 +28,7 @@ class StorageProber {
   };
 
   Transport& transport_;
+  Duration interval_ = kStorageSilenceTimeout;
   std::map<uint16_t, Probe> probes_;  // The latest one of each node.
 };
 

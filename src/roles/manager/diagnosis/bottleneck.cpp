@@ -210,6 +210,12 @@ std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
     return BusyCause{BusyCause::kManagerCpu, index};
   if (load_meter_.get_link_utilization() > kSaturation)
     return BusyCause{BusyCause::kManagerLink, index};
+  if (inputs_.scheduler.get_admission().is_overloaded()) {
+    // The rate of the link may be unknown, or the limit may lie beyond it.
+    const bool is_cpu =
+        load_meter_.get_utilization() > std::max(load_meter_.get_link_utilization(), 0.5);
+    return BusyCause{is_cpu ? BusyCause::kManagerCpu : BusyCause::kManagerLink, index};
+  }
   return saturation_ && saturation_->get_node() == NodeId{Role::kManager, index} ? saturation_
                                                                                  : std::nullopt;
 }

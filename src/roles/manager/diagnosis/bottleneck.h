@@ -36,6 +36,7 @@ class BottleneckMonitor {
   void set_storage_full(bool is_full) { is_storage_full_ = is_full; }
   void set_silent_etcd_member(std::optional<uint16_t> member) { silent_etcd_member_ = member; }
 
+  double get_manager_utilization() const { return load_meter_.get_utilization(); }
   BusyCause get_bottleneck() const { return bottleneck_; }
   /// See ManagerStatus::is_outage.
   bool is_outage() const { return tick_time_ < outage_end_time_; }

@@ -21,6 +21,13 @@ constexpr Duration kRetryInterval = 5ms;
 // So the interval between entries is at least this part of the oldest event's age, up to a limit.
 constexpr int kEventAgeDivisor = 50;
 constexpr Duration kMaxRaisedCommitInterval = 10ms;
+// Each entry costs a message to the log and to every storage node.
+constexpr Duration kOverloadedCommitInterval = 3ms;
+// An overloaded link stretches the time between two messages by the factor of its overload. So a
+// deferral is renewed when this part of it has passed.
+constexpr int kDeferralRenewalDivisor = 32;
+constexpr Duration kMinDeferralInterval = 10ms;
+constexpr Duration kMaxDeferral = 10s;
 constexpr Duration kCheckpointInterval = 1s;
 // A larger checkpoint, as with a large menu, is written less often in proportion.
 constexpr int64_t kCheckpointBytesPerInterval = 32 << 10;
@@ -63,6 +70,11 @@ void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
     presumed_exit_end_time_ = now + get_time_factor() * settings_.failover_timeout;
 }
 
+void LogReplica::handle_deferral(const TakeoverDeferral& deferral, Time now) {
+  if (deferral.epoch >= deferral_end_.first)
+    deferral_end_ = {deferral.epoch, now + std::min(deferral.duration, kMaxDeferral)};
+}
+
 Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
   if (!start_time_) start_time_ = now;
   if (!refusal_.empty() || has_operation_) return kNever;
@@ -72,9 +84,13 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
   const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
   const bool has_low_priority = !is_well_connected || (head_.resigned && head_.manager == manager_);
   const bool is_leaderless = head_.resigned || now < presumed_exit_end_time_;
-  const Duration timeout = (is_leaderless ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
-                           (has_low_priority ? kLowPriorityDelay : 0ns);
-  if (is_current_ && check_witnesses(now) && idle_time_ >= timeout && new_witnesses_.empty()) {
+  const Duration rank_delay = rank * kRankDelay + (has_low_priority ? kLowPriorityDelay : 0ns);
+  const bool is_deferred =
+      deferral_end_.first == head_.epoch && now < deferral_end_.second + rank_delay;
+  const bool is_due = is_leaderless
+                          ? idle_time_ >= rank_delay
+                          : idle_time_ >= get_failover_timeout(now) + rank_delay && !is_deferred;
+  if (is_current_ && check_witnesses(now) && is_due && new_witnesses_.empty()) {
     LedgerEntry claim;
     if (get_state().ledger_id == 0) claim.records.emplace_back(LedgerIdentity{new_ledger_id_});
     prepare_write(std::move(claim));
@@ -241,8 +257,9 @@ bool LogReplica::check_witnesses(Time now) {
 
 Time LogReplica::get_next_entry_time() const {
   return entry_time_ +
-         std::max(settings_.commit_interval,
-                  std::min(oldest_event_age_ / kEventAgeDivisor, kMaxRaisedCommitInterval));
+         std::max({settings_.commit_interval,
+                   std::min(oldest_event_age_ / kEventAgeDivisor, kMaxRaisedCommitInterval),
+                   from_seconds((interval_factor_ - 1) * to_seconds(kOverloadedCommitInterval))});
 }
 
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
@@ -275,8 +292,11 @@ void LogReplica::resign(Time now) {
 Time LogReplica::advance_writes(Time now) {
   if (must_resign_) resign(now);
   if (has_operation_) return kNever;
-  const Time write_time =
-      operation_time_ + (write_ ? kRetryInterval : get_time_factor() * kHeartbeatInterval);
+  // An entry that is about to be due makes a heartbeat needless.
+  const Duration heartbeat_interval =
+      get_time_factor() * kHeartbeatInterval +
+      from_seconds((interval_factor_ - 1) * to_seconds(kOverloadedCommitInterval));
+  const Time write_time = operation_time_ + (write_ ? kRetryInterval : heartbeat_interval);
   if (now < write_time) {
     const Time entry_time = get_next_entry_time();
     return now < entry_time ? std::min(write_time, entry_time) : write_time;
@@ -284,6 +304,28 @@ Time LogReplica::advance_writes(Time now) {
   if (!write_) prepare_write(std::nullopt);
   send_write(now);
   return kNever;
+}
+
+void LogReplica::set_queue_allowance(Duration allowance, double interval_factor) {
+  interval_factor_ = interval_factor;
+  queue_allowance_ =
+      allowance + from_seconds((interval_factor_ - 1) * to_seconds(kOverloadedCommitInterval));
+  write_allowance_ = std::max(write_allowance_, queue_allowance_);
+}
+
+// Without a queue, a deferral ends when the standbys' own timeout does. So a manager that is dead,
+// or cut off from the log, is replaced as soon as without any.
+std::optional<TakeoverDeferral> LogReplica::create_deferral(Time now) {
+  const Duration timeout = settings_.get_failover_timeout();
+  const Duration duration = write_time_ + timeout + write_allowance_ - now;
+  const bool is_late = write_ && now >= first_send_time_ + kMinDeferralInterval;
+  const bool is_needed = is_late || std::max(duration, sent_deferral_) > timeout + timeout / 4;
+  const Duration interval =
+      std::max(std::min(sent_deferral_, duration) / kDeferralRenewalDivisor, kMinDeferralInterval);
+  if (!active_ || !is_needed || duration <= 0ns || now < deferral_time_ + interval)
+    return std::nullopt;
+  deferral_time_ = now;
+  return TakeoverDeferral{head_.epoch, sent_deferral_ = duration};
 }
 
 // A standby's write claims the next epoch.
@@ -324,6 +366,7 @@ void LogReplica::handle_write_result(std::optional<LogHead> head, Time now) {
   set_head(write.next, now);
   has_seen_writer_ = true;
   write_time_ = now;
+  write_allowance_ = queue_allowance_;
   confirmation_time_ = first_send_time_;
   if (write.entry.empty()) return;
   const LedgerEntry entry = tail_.add_entry(std::move(write.entry)).value();
@@ -335,6 +378,8 @@ void LogReplica::handle_write_result(std::optional<LogHead> head, Time now) {
 void LogReplica::set_active(bool active, Time now) {
   must_resign_ = false;
   if (std::exchange(active_, active) == active) return;
+  interval_factor_ = 1;
+  queue_allowance_ = write_allowance_ = sent_deferral_ = {};
   spdlog::info("{} in epoch={} at sequence={}", active ? "active" : "no longer active", head_.epoch,
                head_.position.sequence);
   listener_.handle_role_change(now);

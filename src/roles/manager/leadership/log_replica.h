@@ -5,6 +5,7 @@
 #include "roles/manager/leadership/ledger_tail.h"
 #include "roles/manager/leadership/watermark_table.h"
 #include "roles/manager/manager_settings.h"
+#include "wire/contact_messages.h"
 
 namespace talvik {
 
@@ -54,6 +55,8 @@ class LogReplica {
   void handle_node_disconnect(NodeId peer) { witnesses_.handle_disconnect(peer); }
   /// Standby: if `manager` is the active one, it has probably exited, so no timeout is awaited.
   void handle_manager_disconnect(uint16_t manager, Time now);
+  /// Standby: takes it from the active manager.
+  void handle_deferral(const TakeoverDeferral& deferral, Time now);
   /// Standby: polls the log. `is_well_connected` replicas take over sooner.
   Time advance_as_standby(bool is_well_connected, Time now);
 
@@ -70,6 +73,10 @@ class LogReplica {
   void resign(Time now);
   /// Active: repeats an unresolved write, or writes a heartbeat if one is due.
   Time advance_writes(Time now);
+  /// Active: takes the values of AdmissionControl.
+  void set_queue_allowance(Duration allowance, double interval_factor);
+  /// Active: returns what the standbys must be told now, if anything.
+  std::optional<TakeoverDeferral> create_deferral(Time now);
 
  private:
   Time get_next_entry_time() const;
@@ -110,6 +117,11 @@ class LogReplica {
   Time entry_time_;       // The start of the last write with an entry.
   Time checkpoint_time_;  // From which the interval to the next checkpoint counts.
   Duration oldest_event_age_{};
+  double interval_factor_ = 1;
+  Duration queue_allowance_{};
+  Duration write_allowance_{};  // The highest `queue_allowance_` since `write_time_`.
+  Duration sent_deferral_{};
+  Time deferral_time_;  // When that was sent.
 
   std::optional<Time> read_time_;  // The end of the last successful read.
   std::optional<Time>
@@ -119,6 +131,7 @@ class LogReplica {
   Duration idle_time_{};          // Observed time without a change of the head.
   bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.
   Time presumed_exit_end_time_;   // Until then, the manager of `head_` is presumed to have exited.
+  std::pair<uint64_t, Time> deferral_end_;  // With its epoch.
   std::optional<Time> start_time_;
   std::deque<Time> epoch_times_;  // When the last few epochs were first seen.
 

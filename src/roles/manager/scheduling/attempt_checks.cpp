@@ -28,7 +28,10 @@ void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
   filters_.get_model().set_message_cost(transport_.get_message_cost(),
                                         filters_.get_busy_filter_count(),
                                         filters_.get_pools().is_pooling());
-  receive_delay += filters_.get_model().get_report_delay();
+  filters_.get_model().set_interval_factor(admission_.get_interval_factor());
+  receive_delay += std::max(
+      filters_.get_model().get_report_delay(),
+      admission_.is_overloaded() || admission_.is_congested() ? admission_.get_allowance() : 0ns);
   std::vector<uint16_t> due_filters;
   for (; !check_queue_.empty() && check_queue_.top().first <= now; check_queue_.pop()) {
     const auto [time, filter] = check_queue_.top();
@@ -76,8 +79,9 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
     const bool was_stalled = attempt.is_stalled;
     attempts_.set_stalled(
         index, attempt,
-        filter.is_silent || (attempt.is_built ? is_storage_stalled(index, attempt, is_responsive)
-                                              : is_build_stalled(index, attempt, is_responsive)));
+        filter.is_silent || (attempt.start_time < processed_time &&
+                             (attempt.is_built ? is_storage_stalled(index, attempt, is_responsive)
+                                               : is_build_stalled(index, attempt, is_responsive))));
     if (const std::optional<NodeId> peer = filter.status.blocked_on;
         attempt.is_stalled && !was_stalled && peer && peer->role == Role::kReadout &&
         is_responsive(*peer)) {

@@ -13,6 +13,8 @@ constexpr int64_t kMaxEventsPerCall = 256;
 // A block waits for its last fragment. Behind a late source, a larger one has only delivered
 // events.
 constexpr uint64_t kMaxUndeliveredBlockEvents = 64;
+// The report of a larger block would be most of the queue that an overloaded manager keeps.
+constexpr Duration kBlockAdmissionTime = 25ms;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes,
   const FilterLoad& load = filters_.get_total_load();
   for (const int64_t max_count = load.count_events() + kMaxEventsPerCall;
        load.count_events() < max_count;) {
+    if (const Time time = admission_.request_admission(now); time > now) return time;
     if (assign_retry(attempts_.get_orphans(), false, now)) continue;
     if (assign_retry(attempts_.get_hedges(), true, now)) continue;
     if (const std::optional<Time> due_time = assign_new_block(now)) return *due_time;
@@ -92,8 +95,10 @@ std::optional<Time> Scheduler::assign_new_block(Time now) {
   while (available_times_.size() > 1 && available_times_.front().first <= next_event_) {
     available_times_.pop_front();
   }
-  defer_late_events(now);
   using enum BacklogPolicy::Share;
+  // An overloaded manager has no spare capacity with which to put fresh events first.
+  if (admission_.is_overloaded()) return assign_block(next_event_, kAllCredit, now);
+  defer_late_events(now);
   const BacklogPolicy::Share share =
       next_event_ < fresh_event_ ? backlog_.get_share(get_backlog_load()) : kNothing;
   if (share >= kMinimum) return assign_block(next_event_, share, now);
@@ -187,10 +192,13 @@ bool Scheduler::has_farm_credit() const {
 
 uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget) const {
   const FilterStatus& status = filters_.get_filter(filter).status;
-  const double size = config_.block_events > 0 ? config_.block_events
-                                               : filters_.get_model().get_block_size(
-                                                     filters_.get_pools().get_target(filter),
-                                                     extra_budget, event_bytes_);
+  const FarmModel& model = filters_.get_model();
+  const BlockTarget target = filters_.get_pools().get_target(filter);
+  double size = model.get_block_size(target, extra_budget, event_bytes_);
+  if (admission_.is_overloaded()) size = std::min<double>(size, target.slot_count);
+  size = std::max(size, model.get_overload_block_size(
+                            target, admission_.count_admitted_events(kBlockAdmissionTime)));
+  if (config_.block_events > 0) size = config_.block_events;
   const uint64_t memory_per_event = event_bytes_ + ledger_.source_count * sizeof(FragmentLocation);
   const double max_size = kMaxBlockMemoryShare * static_cast<double>(status.byte_credits) /
                           static_cast<double>(memory_per_event + 1);
@@ -218,6 +226,7 @@ EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
 void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt attempt) {
   const Time now = attempt.start_time;
   const bool is_hedge = attempt.is_hedge;
+  admission_.add_assignment(events.count, now);
   status_sender_.update_filter(filter, now);
   const FarmModel& model = filters_.get_model();
   Assignment assignment{

@@ -24,6 +24,9 @@ constexpr double kReadoutSaturation = 0.85;
 constexpr double kMaxReadoutBlockSize = 256;
 constexpr double kMaxReadoutResponseBytes = 256e3;
 constexpr Duration kMinReportInterval = 2ms;
+// For each unit of the interval factor above 1: a share of the latency limit, and events.
+constexpr double kOverloadReportShare = 0.05;
+constexpr double kOverloadBlockSize = 8;
 
 }  // namespace
 
@@ -188,6 +191,19 @@ void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_coun
   report_interval_ =
       std::max({from_seconds(std::min(seconds, limit_seconds_)),
                 std::min(get_report_delay(), get_max_queue_time() / 2), kMinReportInterval});
+}
+
+void FarmModel::set_interval_factor(double factor) {
+  interval_factor_ = factor;
+  report_interval_ = std::max(report_interval_,
+                              from_seconds((factor - 1) * kOverloadReportShare * limit_seconds_));
+}
+
+// A block that outlasts the report interval saves no message.
+double FarmModel::get_overload_block_size(const BlockTarget& target, double min_size) const {
+  return std::min(std::max((interval_factor_ - 1) * kOverloadBlockSize, min_size),
+                  target.slot_count * to_seconds(report_interval_) /
+                      std::max(target.selection.get_mean(), 1e-9));
 }
 
 TransferCost FarmModel::get_transfer_cost(const BuildCosts& costs) const {

@@ -46,6 +46,8 @@ class FarmModel {
   void add_round_trip(Duration time, Time now);
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
   void set_message_cost(Duration message_cost, int64_t busy_filter_count, bool is_pooling);
+  /// See AdmissionControl::get_interval_factor.
+  void set_interval_factor(double factor);
 
   /// The busiest of `source_count` readouts had `utilization` of its thread during `interval`.
   void add_readout_load(double utilization, size_t source_count, Duration interval);
@@ -76,6 +78,9 @@ class FarmModel {
   Duration get_report_delay() const;
   /// The least time between two reports of a filter, apart from one for each unpooled block.
   Duration get_report_interval() const { return report_interval_; }
+  /// The block that an overloaded manager needs, or `min_size`, as far as the slots can select it
+  /// within one report interval.
+  double get_overload_block_size(const BlockTarget& target, double min_size) const;
 
   /// The longest wait for a block to fill.
   Duration get_fill_timeout(const BlockTarget& target, size_t source_count) const;
@@ -160,6 +165,7 @@ class FarmModel {
   RecentMinimum min_round_trip_seconds_{kCostDoublingTime};
   double message_seconds_ = 0;
   Duration report_interval_;
+  double interval_factor_ = 1;
 };
 
 }  // namespace talvik

@@ -37,8 +37,22 @@ struct FilterState : PeerState<FilterStatus> {
   Duration report_interval{};  ///< The longest that it may be using.
   Duration sent_report_interval{};
   Time report_send_time;
-  bool is_silent = false;  ///< Until its next status or report.
+  Time poll_time = kNever;  ///< Of the first ManagerStatus that was sent since `status_time`.
+  bool is_silent = false;   ///< Until its next status or report.
   std::bitset<8> exclusions;
+
+  /// These two hide those of PeerState. A filter reports when it is asked, so a wait for the next
+  /// ManagerStatus beyond the usual one does not count.
+  bool has_reported_within(Duration interval, Time now) const {
+    return PeerState::has_reported_within(interval, exclude_poll_wait(now));
+  }
+  NodeReport<FilterStatus> get_report(Time now) const {
+    return PeerState::get_report(exclude_poll_wait(now));
+  }
+  Time exclude_poll_wait(Time now) const {
+    if (!connected || !status_time) return now;
+    return now - std::max(std::min(poll_time, now) - *status_time - kIdleStatusTimeout, 0ns);
+  }
 
   bool is_excluded(Exclusion reason) const { return exclusions[static_cast<size_t>(reason)]; }
   bool is_responsive() const { return connected && !is_silent; }

@@ -22,7 +22,7 @@ void FilterStatusSender::set_status(ManagerStatus status, bool has_changed, size
 
 void FilterStatusSender::update_filter(uint16_t filter, Time now) {
   if (filter >= is_outdated_.size()) return;
-  if (is_outdated_[filter] || now >= send_times_[filter] + kStatusPeriod / 2)
+  if (is_outdated_[filter] || now >= send_times_[filter] + get_period() / 2)
     send_status(filter, now);
   wins_.send_wins(filter, now, kMinWinInterval);
 }
@@ -30,15 +30,19 @@ void FilterStatusSender::update_filter(uint16_t filter, Time now) {
 Time FilterStatusSender::send_due_statuses(Time now) {
   const int64_t count = std::ssize(is_outdated_);
   if (count == 0) return kNever;
-  const int64_t last_turn = now.time_since_epoch() / (kStatusPeriod / count);
-  if (has_outdated_filters() || last_turn - periodic_turn_ > count) periodic_turn_ = last_turn;
-  while (periodic_turn_ < last_turn) {
+  const Duration period = get_period();
+  if (has_outdated_filters() || admission_.is_congested() || now - turn_time_ > period)
+    turn_time_ = now;
+  for (; turn_time_ + period / count <= now; turn_time_ += period / count) {
     const uint16_t filter = ++periodic_turn_ % count;
-    if (now >= send_times_[filter] + kStatusPeriod * 3 / 4) send_status(filter, now);
+    if (now >= send_times_[filter] + period * 3 / 4) send_status(filter, now);
   }
+  if (admission_.is_congested()) return kNever;
 
-  const Duration spacing = get_filter_status_spacing(is_outdated_.size());
-  change_send_time_ = std::max(change_send_time_, now - kMaxBurstCount * spacing);
+  const Duration spacing = from_seconds(admission_.get_interval_factor() *
+                                        to_seconds(get_filter_status_spacing(is_outdated_.size())));
+  change_send_time_ =
+      std::max(change_send_time_, now - kMaxBurstCount * get_filter_status_spacing(count));
   for (; has_outdated_filters(); change_cursor_ = (change_cursor_ + 1) % count) {
     if (!is_outdated_[change_cursor_]) continue;
     if (change_send_time_ >= now) return now + spacing;
@@ -48,10 +52,15 @@ Time FilterStatusSender::send_due_statuses(Time now) {
   return kNever;
 }
 
+Duration FilterStatusSender::get_period() const {
+  return from_seconds(admission_.get_interval_factor() * to_seconds(kStatusPeriod));
+}
+
 void FilterStatusSender::send_status(uint16_t filter, Time now) {
   outdated_count_ -= is_outdated_[filter] ? 1 : 0;
   is_outdated_[filter] = false;
   send_times_[filter] = now;
+  filters_.handle_poll(filter, now);
   wins_.send_wins(filter, now);
   status_.send_time = now.time_since_epoch();
   transport_.send({Role::kFilter, filter}, status_);

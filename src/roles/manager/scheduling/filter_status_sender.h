@@ -1,5 +1,7 @@
 #pragma once
 
+#include "roles/manager/scheduling/admission_control.h"
+#include "roles/manager/scheduling/filter_table.h"
 #include "roles/manager/scheduling/win_notifier.h"
 #include "wire/manager_messages.h"
 
@@ -16,8 +18,9 @@ inline Duration get_filter_status_spacing(size_t filter_count) {
 /// writes to the outcome log beyond `manager.failover_timeout`.
 class FilterStatusSender {
  public:
-  FilterStatusSender(Transport& transport, WinNotifier& wins)
-      : transport_(transport), wins_(wins) {}
+  FilterStatusSender(Transport& transport, WinNotifier& wins, FilterTable& filters,
+                     const AdmissionControl& admission)
+      : transport_(transport), wins_(wins), filters_(filters), admission_(admission) {}
 
   /// Replaces the status. `has_changed` means that filters depend on the difference; it must be
   /// true in the first call. `filter_count` must not decrease.
@@ -32,10 +35,13 @@ class FilterStatusSender {
   bool has_outdated_filters() const { return outdated_count_ > 0; }
 
  private:
+  Duration get_period() const;
   void send_status(uint16_t filter, Time now);
 
   Transport& transport_;
   WinNotifier& wins_;
+  FilterTable& filters_;
+  const AdmissionControl& admission_;
   ManagerStatus status_;
   std::vector<bool> is_outdated_;  // By filter.
   std::vector<Time> send_times_;
@@ -43,6 +49,7 @@ class FilterStatusSender {
   size_t change_cursor_ = 0;  // A further change does not reset it, so no filter starves.
   Time change_send_time_;
   int64_t periodic_turn_ = 0;
+  Time turn_time_;  // Of `periodic_turn_`.
 };
 
 }  // namespace talvik

@@ -55,8 +55,13 @@ void FilterTable::handle_status(uint16_t index, FilterStatus status, Time now) {
     if (filter.status_time) pull_totals_.add_increase(filter.status.pull, status.pull);
     filter.update(std::move(status), now);
     filter.contact_time = now;
+    filter.poll_time = kNever;
     filter.is_silent = false;
   });
+}
+
+void FilterTable::handle_poll(uint16_t index, Time now) {
+  filters_[index].poll_time = std::min(filters_[index].poll_time, now);
 }
 
 void FilterTable::handle_build(uint16_t index, const BuildTimes& times, uint32_t event_count,

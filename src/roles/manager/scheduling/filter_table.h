@@ -41,6 +41,8 @@ class FilterTable {
   /// Call it before the load of a new attempt is added.
   void handle_assignment(uint16_t index, const HeldBlock& block, Duration report_interval,
                          Time now);
+  /// A ManagerStatus has been sent, which the filter must answer.
+  void handle_poll(uint16_t index, Time now);
   void handle_disconnect(uint16_t index);
   void mark_silent(uint16_t index);
   void set_excluded(uint16_t index, Exclusion reason, bool is_excluded);

@@ -164,6 +164,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   for (const AttemptProgress& progress : report.attempts) {
     Attempt* attempt = attempts_.find_attempt(filter, progress.attempt);
     if (attempt != nullptr && attempt->events != progress.events) continue;
+    admission_.add_verdicts(progress.rejected.size() + progress.storing.size());
     add_kept_verdicts(report, progress);
     add_outcomes(filter, report, progress, attempt != nullptr && attempt->is_hedge, now);
     if (progress.build) add_build(filter, attempt, *progress.build, progress.events.count, now);

@@ -5,6 +5,7 @@
 #include "config/tables/role_config.h"
 #include "roles/manager/menus/conditions_recorder.h"
 #include "roles/manager/run_control/run_clock.h"
+#include "roles/manager/scheduling/admission_control.h"
 #include "roles/manager/scheduling/attempt_tracker.h"
 #include "roles/manager/scheduling/backlog_policy.h"
 #include "roles/manager/scheduling/filter_status_sender.h"
@@ -68,6 +69,8 @@ class Scheduler {
   uint64_t count_draining_events(Time now) const;
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
+  AdmissionControl& get_admission() { return admission_; }
+  const AdmissionControl& get_admission() const { return admission_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }
   WinNotifier& get_wins() { return wins_; }
   EventTimer& get_timer() { return timer_; }
@@ -130,11 +133,12 @@ class Scheduler {
   const LedgerState& ledger_;
   const RunClock& clock_;
   uint64_t epoch_;
+  AdmissionControl admission_{config_.latency_limit};
   FilterTable filters_;
   EventTable events_;
   AttemptTracker attempts_;
   WinNotifier wins_{ledger_, transport_};
-  FilterStatusSender status_sender_{transport_, wins_};
+  FilterStatusSender status_sender_{transport_, wins_, filters_, admission_};
   MenuSchedule menus_;
   KeptVerdicts kept_verdicts_{ledger_, clock_, menus_};
   ConditionsRecorder conditions_;

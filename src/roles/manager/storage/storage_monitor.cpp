@@ -51,7 +51,7 @@ bool StorageMonitor::handle_status(uint16_t node, const StorageStatus& status, T
   state.decided_count =
       ledger_.counts.accepted + ledger_.counts.rejected + ledger_.counts.incomplete;
   state.counted_run = ledger_.run;
-  if (status.unsynced_bytes > settings_.max_unsynced_size)
+  if (status.unsynced_bytes > settings_.max_unsynced_size || status.is_link_full)
     state.congestion_end = now + kCongestionLifetime;
   update_disk_fault(node, now);
   stream_entries();

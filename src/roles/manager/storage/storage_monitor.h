@@ -55,7 +55,8 @@ class StorageMonitor {
   StorageReport create_report(uint16_t node, uint64_t mean_event_bytes, Time now) const;
   /// Returns the connected node with the least free space.
   uint16_t find_fullest_node() const;
-  /// True if at least half of the nodes have recently held more than they write between two syncs.
+  /// True if at least half of the nodes have recently held more than they write between two syncs,
+  /// or had a full link.
   bool is_congested(Time now) const;
   /// The entries below this one are archived in two failure domains, and no connected node is about
   /// to ask for them.

@@ -65,10 +65,11 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
 void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes, Time now) {
   Credit& credit = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first->second;
   received_bytes_ += size_bytes;
+  link_.add_arrival(size_bytes, now);
   const auto expired = expired_credits_.extract({filter, batch_id});
   const Credit& grant = expired && credit.state != Credit::kGranted ? expired.mapped() : credit;
   if (grant.state == Credit::kGranted)
-    link_rate_.add_sample(received_bytes_ - grant.received_bytes, now - grant.time, now);
+    link_.add_transfer(received_bytes_ - grant.received_bytes, now - grant.time, now);
   set_state({filter, batch_id}, credit, Credit::kUsed);
 }
 
@@ -103,9 +104,9 @@ StandingCredit CreditIssuer::issue_standing_credit(const WriteState& state, Time
 // The link and the disk work at the same time, so the slower one decides.
 Duration CreditIssuer::predict_time(uint64_t size_bytes, Time now) const {
   const Duration charged_time =
-      get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_);
+      get_transfer_time(link_.get_unreceived_bytes() + write_state_.queued_bytes, max_write_rate_);
   return std::max(
-      link_rate_.predict_time(unreceived_bytes_ + size_bytes, now) + write_state_.sync_time,
+      link_.predict_time(size_bytes, now) + write_state_.sync_time,
       write_state_.latency + std::max(charged_time - write_state_.rate_limit.get_balance(), 0ns));
 }
 
@@ -125,7 +126,7 @@ Time CreditIssuer::get_grant_time(const Credit& credit, Time now) const {
   const WriteRateLimit::State& limit = write_state_.rate_limit;
   const Duration deficit =
       limit.deficit +
-      get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_);
+      get_transfer_time(link_.get_unreceived_bytes() + write_state_.queued_bytes, max_write_rate_);
   Time time = credit.time + get_grant_delay(credit, now);
   if (write_state_.has_alternatives)
     time += std::min(deficit, limit.capacity) / kDeficitDelayDivisor;
@@ -216,32 +217,44 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
     awaited_keys_.insert(key);
   }
   Time wake_time = kNever;
-  for (const std::map<uint64_t, Key>& queue : requests_) {
-    while (!queue.empty()) {
-      const Key key = queue.begin()->second;
-      Credit* credit = &credits_.at(key);
-      if (const Time grant_time = get_grant_time(*credit, now); now < grant_time) {
-        wake_time = std::min(wake_time, grant_time);
-        break;
-      }
-      if (!has_capacity(*credit)) {
-        const Credit* oldest = find_first_grant();
-        if (oldest != nullptr) wake_time = std::min(wake_time, oldest->expiry);
-        break;
-      }
-      set_state(key, *credit, Credit::kGranted);
-      if (credit->kind == WriteCreditRequest::kIncomplete) {
-        incomplete_share_time_ =
-            now + kIncompleteShareDivisor * get_transfer_time(credit->size_bytes, max_write_rate_);
-      }
-      credit->time = now;
-      credit->expiry = now + kCreditLifetime;
-      credit->received_bytes = received_bytes_;
-      grants_.push_back(key);
-      transport_.send({Role::kFilter, key.first}, WriteCredit{key.second});
+  while (const std::optional<Key> key = find_next_request(wake_time, now)) {
+    Credit& credit = credits_.at(*key);
+    set_state(*key, credit, Credit::kGranted);
+    if (credit.kind == WriteCreditRequest::kIncomplete) {
+      incomplete_share_time_ =
+          now + kIncompleteShareDivisor * get_transfer_time(credit.size_bytes, max_write_rate_);
+      complete_grant_count_ = 0;
+    } else {
+      ++complete_grant_count_;
     }
+    credit.time = now;
+    credit.expiry = now + kCreditLifetime;
+    credit.received_bytes = received_bytes_;
+    grants_.push_back(*key);
+    transport_.send({Role::kFilter, key->first}, WriteCredit{key->second});
   }
   return std::min(wake_time, send_heartbeats(now));
+}
+
+// No kind starves behind a full link: hedges take their turn, and incomplete events get every tenth
+// grant.
+std::optional<CreditIssuer::Key> CreditIssuer::find_next_request(Time& wake_time, Time now) {
+  const std::pair<const uint64_t, Key>* next = nullptr;
+  for (const std::map<uint64_t, Key>& queue : requests_) {
+    if (queue.empty()) continue;
+    const Credit& credit = credits_.at(queue.begin()->second);
+    if (const Time grant_time = get_grant_time(credit, now); now < grant_time) {
+      wake_time = std::min(wake_time, grant_time);
+    } else if (link_.is_full() || !has_capacity(credit)) {
+      if (const Credit* oldest = find_first_grant())
+        wake_time = std::min(wake_time, oldest->expiry);
+    } else if (next == nullptr || (credit.kind == WriteCreditRequest::kIncomplete
+                                       ? complete_grant_count_ >= kIncompleteShareDivisor - 1
+                                       : credit.sequence < next->first)) {
+      next = &*queue.begin();
+    }
+  }
+  return next != nullptr ? std::optional(next->second) : std::nullopt;
 }
 
 CreditIssuer::Credit* CreditIssuer::find_first_grant() {
@@ -271,7 +284,8 @@ uint64_t CreditIssuer::get_limit_bytes() const {
 }
 
 bool CreditIssuer::has_backlog() const {
-  return std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= get_limit_bytes() / 4;
+  return link_.is_full() ||
+         std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= get_limit_bytes() / 4;
 }
 
 void CreditIssuer::set_state(const Key& key, Credit& credit, Credit::State state) {
@@ -279,8 +293,8 @@ void CreditIssuer::set_state(const Key& key, Credit& credit, Credit::State state
   request_keys_.at(credit.kind).erase(key);
   if (state == Credit::kGranted) awaited_keys_.insert(key);
   if (state == Credit::kUsed) awaited_keys_.erase(key);
-  if (credit.state == Credit::kGranted) unreceived_bytes_ -= credit.size_bytes;
-  if (state == Credit::kGranted) unreceived_bytes_ += credit.size_bytes;
+  if (credit.state == Credit::kGranted) link_.remove_grant(credit.size_bytes);
+  if (state == Credit::kGranted) link_.add_grant(credit.size_bytes);
   uint64_t& granted_bytes = granted_bytes_.at(credit.kind);
   if (std::exchange(credit.state, state) != Credit::kRequested) {
     TALVIK_ASSERT(credit.size_bytes <= granted_bytes, "size_bytes={} granted_bytes={}",

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "config/tables/storage_config.h"
-#include "roles/storage/intake/peak_rate.h"
+#include "roles/storage/intake/link_window.h"
 #include "roles/storage/intake/write_rate_limit.h"
 #include "wire/storage_messages.h"
 
@@ -42,6 +42,7 @@ class CreditIssuer {
   StandingCredit issue_standing_credit(const WriteState& state, Time now);
   /// Sends the credits that are due, and returns the time of the next one.
   Time grant_credits(const WriteState& state, Time now);
+  bool is_link_full() const { return link_.is_full(); }
 
  private:
   using Kind = WriteCreditRequest::Kind;
@@ -60,6 +61,8 @@ class CreditIssuer {
   /// Drops the keys from the front of `grants_` whose credit is not kGranted, and returns the
   /// credit of the next one, or nullptr.
   Credit* find_first_grant();
+  /// Returns the earliest request that may be granted now, or else lowers `wake_time`.
+  std::optional<Key> find_next_request(Time& wake_time, Time now);
   Duration predict_time(uint64_t size_bytes, Time now) const;
   Duration get_grant_delay(const Credit& credit, Time now) const;
   Time get_grant_time(const Credit& credit, Time now) const;
@@ -78,9 +81,8 @@ class CreditIssuer {
   uint64_t limit_bytes_;
   double max_write_rate_;
   WriteState write_state_;
-  PeakRate link_rate_;
+  LinkWindow link_;
   uint64_t received_bytes_ = 0;
-  uint64_t unreceived_bytes_ = 0;  // Of the credits that are granted and not yet used.
   uint64_t incomplete_limit_bytes_;
   Time incomplete_share_time_;  // From then on, incomplete events have had under their share.
   std::multimap<Time, uint16_t> heartbeats_;          // The next one of each filter.
@@ -89,6 +91,7 @@ class CreditIssuer {
   std::map<Key, Credit> credits_;
   std::map<Key, Credit> expired_credits_;  // Their batches may still arrive, over a slow link.
   uint64_t request_count_ = 0;
+  int64_t complete_grant_count_ = 0;  // Since the last grant for incomplete events.
   // The credits in state kRequested, by kind and sequence.
   std::array<std::map<uint64_t, Key>, WriteCreditRequest::kKindCount> requests_;
   std::array<std::set<Key>, WriteCreditRequest::kKindCount> request_keys_;  // Of the same credits.

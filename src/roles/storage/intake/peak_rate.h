@@ -22,6 +22,9 @@ class PeakRate {
     return from_seconds(static_cast<double>(size_bytes) / std::ranges::max(rates_));
   }
 
+  /// The bytes that take `time`, however old the samples are. 0 without any.
+  double predict_bytes(Duration time) const { return std::ranges::max(rates_) * to_seconds(time); }
+
  private:
   // A sample lasts this multiple of its own time, so a slower node is tried less often.
   static constexpr int kLifetimeFactor = 128;

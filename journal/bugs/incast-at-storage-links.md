@@ -1,0 +1,16 @@
+# Filters overload the storage links, and old events starve
+
+- **Found by** a tester (model), with 300 filters and links that carried 60% of the kept events. They delivered 55 to 65% of their rate, 3 to 5% of the events were assigned twice, and some waited for 25 s.
+- **Cause.** A node granted 32 MiB whatever its link carried. Hundreds of connections then sent at once, and the timeouts added copies. The manager's status waited behind the batches, so the node
+  looked silent, and the filters' probes waited too, so it looked unreachable.
+
+**Fix.** `LinkWindow` bounds the granted batches that have not arrived by the measured rate. A node that receives batches reports without being asked, and says that its link is full.
+The manager then hedges only a batch that later ones have overtaken. All filters together send a node at most 400 probes a second. [The table](../overload-of-manager.md#results) has the results.
+
+**What failed.** A window of 200 ms, or eight batches, gave 0.71 of a dropping link at a half, and 50 ms or three batches 0.98. But both runs lacked the progress of payloads in the farm simulator, so every credit
+expired after 100 ms, which I first took for a fault of the window. A fixed number of batches would starve a fast link behind slow senders, so that number is probed.
+
+**Tests.** `test_control_limits.py` and `LinkWindowTest`.
+
+**Cost.** If transfers take over 50 ms because of their senders, a node needs a few rounds to go beyond eight at once. In a farm of over 400 filters, a filter whose batches already wait finds out later that it is cut off: after up to 4.75 s with 1,500.
+`StorageStatus` has one more field.
