@@ -37,10 +37,11 @@ constexpr double kMaxGrowthRate = 10;
 // Unused admission is kept for this long.
 constexpr Duration kMaxBurstTime = 10ms;
 
-// A delay is no queue if it stays within this factor for this time, while the rate falls by as
-// much.
+// A delay is no queue if it stays within the first factor for this time, or within the second while
+// the rate falls by as much.
+constexpr double kFlatFactor = 1.1;
 constexpr double kPlateauFactor = 1.5;
-constexpr Duration kMinPlateauTime = 1500ms;
+constexpr Duration kMinPlateauTime = 1s;
 constexpr Duration kMaxPlateauDelay = 500ms;
 
 // A queue also drops messages, and each loss in a row doubles the wait for the retransmission.
@@ -78,8 +79,11 @@ void AdmissionControl::end_interval(double seconds, Time now) {
   peak_delay_ = std::max(
       standing_delay,
       from_seconds(to_seconds(peak_delay_) * std::exp2(-seconds / to_seconds(kPeakHalfLife))));
-  verdict_rate_ += (static_cast<double>(interval_.event_count) / seconds - verdict_rate_) *
-                   -std::expm1(-seconds / to_seconds(kRateAveragingTime));
+  // While the report interval grows, fewer verdicts arrive than the manager could take.
+  if (now >= stretch_time_ + kRateAveragingTime) {
+    verdict_rate_ += (static_cast<double>(interval_.event_count) / seconds - verdict_rate_) *
+                     -std::expm1(-seconds / to_seconds(kRateAveragingTime));
+  }
   saturation_count_ = interval_.is_saturated ? saturation_count_ + 1 : 0;
   const bool has_queue = standing_delay > target_delay_;
   if (is_overloaded()
@@ -94,6 +98,7 @@ void AdmissionControl::end_interval(double seconds, Time now) {
     spdlog::info("is_overloaded={} queue_delay_ms={} verdict_rate_hz={:.0f}", is_overloaded(),
                  mean_delay / 1ms, verdict_rate_);
   }
+  if (is_overloaded() && interval_factor_ < kMaxIntervalFactor) stretch_time_ = now;
   interval_factor_ = std::clamp(interval_factor_ * (is_overloaded() ? kStretchStep : kShrinkStep),
                                 1.0, kMaxIntervalFactor);
   if (is_overloaded()) event_rate_ = compute_event_rate(mean_delay, seconds);
@@ -123,10 +128,14 @@ void AdmissionControl::update_target(Duration mean_delay, Time now) {
   if (!is_overloaded() || lower <= target_delay_ || higher > kMaxPlateauDelay ||
       higher > kPlateauFactor * lower) {
     plateau_ = {now, mean_delay, verdict_rate_};
-  } else if (now >= plateau_.time + kMinPlateauTime &&
-             kPlateauFactor * verdict_rate_ < plateau_.verdict_rate) {
+    return;
+  }
+  plateau_.is_flat &= higher < kFlatFactor * lower;
+  if (now >= plateau_.time + kMinPlateauTime &&
+      (plateau_.is_flat || kPlateauFactor * verdict_rate_ < plateau_.verdict_rate)) {
     target_delay_ = 3 * higher;
-    event_rate_ = plateau_.verdict_rate;
+    event_rate_.reset();
+    overload_end_time_ = now;
   }
 }
 

@@ -59,6 +59,7 @@ class AdmissionControl {
     Time time;
     Duration delay{};
     double verdict_rate = 0;  // At `time`.
+    bool is_flat = true;
   };
 
   void end_interval(double seconds, Time now);
@@ -81,6 +82,7 @@ class AdmissionControl {
   Time admission_time_;
   Time overload_end_time_;
   double interval_factor_ = 1;
+  Time stretch_time_;  // When it last grew.
 };
 
 }  // namespace talvik
