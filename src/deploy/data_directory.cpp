@@ -4,7 +4,10 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <regex>
+#include <set>
+#include <sstream>
 
 #include "base/paths.h"
 #include "base/shared_memory.h"
@@ -51,6 +54,34 @@ std::optional<pid_t> find_certain_lock_holder(const fs::path& path) {
                                error.message()));
 }
 
+std::set<pid_t> list_lock_holders() {
+  std::set<pid_t> holders;
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    std::string index, kind, mode, access;
+    pid_t holder = 0;
+    std::istringstream(line) >> index >> kind >> mode >> access >> holder;
+    if (kind == "POSIX" && holder > 0) holders.insert(holder);
+  }
+  return holders;
+}
+
+/// True if the process of `process_directory` has locked a file that it opened as `path`.
+bool has_lock_on_path(const fs::path& process_directory, const std::string& path) {
+  std::error_code error;
+  for (fs::directory_iterator entry(process_directory / "fd", error); !error && entry != end(entry);
+       entry.increment(error)) {
+    std::error_code closed;
+    const std::string target = fs::read_symlink(entry->path(), closed);
+    if (target != path && target != path + " (deleted)") continue;
+    std::ifstream details(process_directory / "fdinfo" / entry->path().filename());
+    for (std::string line; std::getline(details, line);) {
+      if (line.starts_with("lock:")) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 FileLock lock_data_directory(const fs::path& directory) {
@@ -68,6 +99,19 @@ FileLock lock_data_directory(const fs::path& directory) {
 
 std::optional<pid_t> find_launcher(const fs::path& directory) {
   return find_certain_lock_holder(directory / kLauncherLockName);
+}
+
+std::optional<pid_t> find_hidden_launcher(const fs::path& directory) {
+  const fs::path path = fs::canonical(directory);
+  for (const pid_t holder : list_lock_holders()) {
+    const fs::path process_directory = fmt::format("/proc/{}", holder);
+    // In a container, the same path names another directory.
+    if (has_lock_on_path(process_directory, path / kLauncherLockName) &&
+        read_directory_id(process_directory / "root" / path.relative_path()) ==
+            read_directory_id(path))
+      return holder;
+  }
+  return std::nullopt;
 }
 
 void check_no_running_node(const fs::path& directory) {

@@ -12,6 +12,9 @@ FileLock lock_data_directory(const std::filesystem::path& directory);
 /// Returns the launcher that holds the lock of `directory`. Throws InputError if that is unknown.
 std::optional<pid_t> find_launcher(const std::filesystem::path& directory);
 
+/// Returns a launcher of `directory` whose lock file a mount has hidden, or that was deleted.
+std::optional<pid_t> find_hidden_launcher(const std::filesystem::path& directory);
+
 /// Throws InputError if a node runs on a subdirectory of `directory`, or if that is unknown.
 void check_no_running_node(const std::filesystem::path& directory);
 

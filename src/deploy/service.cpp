@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -91,7 +92,8 @@ int run_supervisor(const Config& config, const ServiceOptions& options, int read
   });
 }
 
-/// Returns at least one. The tables of one machine may have one supervisor, or one each.
+/// Returns at least one. The tables of one machine may have one supervisor, or one each. Those
+/// with readouts come first, because only they can refuse a stop.
 std::vector<std::filesystem::path> list_service_directories(const ServiceOptions& options) {
   if (!options.data_directory.empty()) return {options.data_directory};
   if (options.file.empty()) return {ClusterConfig().data_directory};
@@ -99,10 +101,19 @@ std::vector<std::filesystem::path> list_service_directories(const ServiceOptions
   const Config config = load_service_config(options);
   if (config.hosts.empty()) return {config.cluster.data_directory};
   std::vector<std::filesystem::path> directories;
-  for (const HostConfig& host : find_hosts(config, options.host)) {
+  std::vector<HostConfig> hosts = find_hosts(config, options.host);
+  std::stable_partition(hosts.begin(), hosts.end(), [&](const HostConfig& host) {
+    return std::ranges::any_of(host.nodes, [&](const NodeSelector& selector) {
+      return std::ranges::count(select_nodes(config, selector), Role::kReadout, &NodeId::role) > 0;
+    });
+  });
+  for (const HostConfig& host : hosts) {
     if (std::ranges::count(directories, host.data_directory) == 0)
       directories.push_back(host.data_directory);
   }
+  // A table that was never started has no directory. If none has one, the path is wrong.
+  const auto is_absent = [](const auto& path) { return !std::filesystem::is_directory(path); };
+  if (!std::ranges::all_of(directories, is_absent)) std::erase_if(directories, is_absent);
   return directories;
 }
 
@@ -113,7 +124,7 @@ std::optional<pid_t> find_supervisor(const std::filesystem::path& directory) {
   const std::optional<pid_t> supervisor = find_launcher(directory);
   if (supervisor && *supervisor <= 0)
     throw InputError("the supervisor runs in another container or host");
-  return supervisor;
+  return supervisor ? supervisor : find_hidden_launcher(directory);
 }
 
 int stop_supervisor(pid_t supervisor, const std::filesystem::path& directory,
@@ -123,7 +134,7 @@ int stop_supervisor(pid_t supervisor, const std::filesystem::path& directory,
   if (exit_status) return *exit_status;
   // `talvik run` takes no requests; it drains on SIGTERM and prints its own result.
   check_system_call(kill(supervisor, SIGTERM) == 0, fmt::format("kill {}", supervisor));
-  while (find_launcher(directory) == supervisor) std::this_thread::sleep_for(10ms);
+  while (find_supervisor(directory) == supervisor) std::this_thread::sleep_for(10ms);
   throw std::runtime_error(
       fmt::format("process {} has ended, but only its own output tells whether it drained the "
                   "cluster: it is no `talvik up` of this release",
@@ -174,36 +185,44 @@ std::optional<int> resume_service(ServiceOptions options) {
 }
 
 int reload_service(const ServiceOptions& options) {
-  const std::filesystem::path directory = list_service_directories(options).front();
+  const std::vector<std::filesystem::path> directories = list_service_directories(options);
   SupervisorRequest request{.kind = SupervisorRequest::kReload,
                             .timeout = options.timeout,
                             .overrides = options.overrides};
   if (!options.file.empty() && !std::filesystem::is_directory(options.file))
     request.file = std::filesystem::absolute(options.file);
-  const std::optional<pid_t> supervisor = find_supervisor(directory);
-  if (const auto exit_status = supervisor ? submit_request(*supervisor, request) : std::nullopt)
-    return *exit_status;
-  throw std::runtime_error(fmt::format("no `talvik up` is running in {}", directory.string()));
+  // Each supervisor may wait until the others have reloaded the file.
+  std::vector<std::future<std::optional<int>>> results;
+  for (const std::filesystem::path& directory : directories) {
+    if (const std::optional<pid_t> supervisor = find_supervisor(directory))
+      results.push_back(std::async(std::launch::async, submit_request, *supervisor, request));
+  }
+  std::optional<int> exit_status;
+  for (auto& result : results) exit_status = std::max(exit_status, result.get());
+  if (exit_status) return *exit_status;
+  throw std::runtime_error(
+      fmt::format("no `talvik up` is running in {}", directories.front().string()));
 }
 
 int stop_service(const ServiceOptions& options) {
-  std::vector<std::filesystem::path> directories = list_service_directories(options);
-  // A table that was never started has no directory. If none has one, the path is wrong.
-  const auto is_absent = [](const auto& path) { return !std::filesystem::is_directory(path); };
-  if (!std::ranges::all_of(directories, is_absent)) std::erase_if(directories, is_absent);
+  const std::vector<std::filesystem::path> directories = list_service_directories(options);
   std::vector<std::filesystem::path> unsupervised_directories;
+  int exit_status = 0;
   for (const std::filesystem::path& directory : directories) {
     const std::optional<pid_t> supervisor = find_supervisor(directory);
     if (!supervisor) {
       unsupervised_directories.push_back(directory);
-    } else if (const int exit_status = stop_supervisor(*supervisor, directory, options)) {
-      return exit_status;
+      continue;
     }
+    const int result = stop_supervisor(*supervisor, directory, options);
+    // The readouts of a supervisor that has refused need the nodes of the others.
+    if (result != 0 && !options.force && find_supervisor(directory) == supervisor) return result;
+    exit_status = std::max(exit_status, result);
   }
   std::ranges::for_each(unsupervised_directories, check_no_running_node);
   if (unsupervised_directories == directories)
     fmt::print("no cluster is running in {}\n", directories.front().string());
-  return 0;
+  return exit_status;
 }
 
 }  // namespace talvik

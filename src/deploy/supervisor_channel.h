@@ -20,6 +20,8 @@ struct SupervisorRequest {
   std::optional<Duration> timeout;  ///< The longest wait without progress.
   std::filesystem::path file;       ///< kReload: absolute. Empty means the supervisor's last file.
   std::vector<std::string> overrides;  ///< kReload: applied after the supervisor's own.
+  bool accepts_heartbeats =
+      false;  ///< Received only. A client of an older release would print them.
 };
 
 /// The supervisor's end of one request. Its methods do nothing once the client has gone.
@@ -32,6 +34,8 @@ class SupervisorClient {
   bool is_connected() const;
   /// The client prints `text`. With `exit_status`, it then exits with that status.
   void send_reply(const std::string& text, std::optional<int> exit_status = {}) const;
+  /// Tells the client that this process works, and may be silent for a further `silent_time`.
+  void send_heartbeat(Duration silent_time = {}) const;
 
  private:
   FileDescriptor socket_;
@@ -54,7 +58,8 @@ class SupervisorListener {
 };
 
 /// Sends `request` to the process `supervisor`, prints its replies, and returns the exit status
-/// that it gives. Returns `std::nullopt` if that process has no SupervisorListener.
+/// that it gives. Returns `std::nullopt` if that process has no SupervisorListener. Throws
+/// std::runtime_error if it stays silent for much longer than the request's timeout.
 std::optional<int> submit_request(pid_t supervisor, const SupervisorRequest& request);
 
 }  // namespace talvik

@@ -68,6 +68,7 @@ class OrphanKeeper {
     stop_requests_.remove_if([&](const auto& entry) {
       const auto& [client, start_time] = entry;
       if (!client.is_connected()) return true;
+      client.send_heartbeat();
       const SupervisorRequest& request = client.get_request();
       if (now - std::max(start_time, progress_time_) <
           request.timeout.value_or(kDefaultStopTimeout))
