@@ -13,6 +13,12 @@ const char* get_scheme(const Config& config) {
   return config.security.tls_directory.empty() ? "http" : "https";
 }
 
+/// A browser writes the host of an Origin header in lower case.
+std::string convert_to_lower_case(std::string text) {
+  for (char& letter : text) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  return text;
+}
+
 }  // namespace
 
 std::string get_http_origin(const Config& config, NodeId node) {
@@ -39,7 +45,7 @@ AccessPolicy::AccessPolicy(const Config& config, NodeId node)
   }
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
     const NodeId manager{Role::kManager, index};
-    manager_origins_.insert(get_http_origin(config, manager));
+    manager_origins_.insert(convert_to_lower_case(get_http_origin(config, manager)));
     if (const NodeConfig& settings = config.nodes.at(manager);
         settings.endpoint.host == "127.0.0.1") {
       manager_origins_.insert(
@@ -51,13 +57,14 @@ AccessPolicy::AccessPolicy(const Config& config, NodeId node)
 bool AccessPolicy::allows_host(std::string_view host_header) const {
   const std::string name(
       host_header.ends_with(']') ? host_header : host_header.substr(0, host_header.rfind(':')));
-  return !token_.empty() || name == host_ || name == "[::1]" || is_loopback_host(name);
+  return !token_.empty() || convert_to_lower_case(name) == convert_to_lower_case(host_) ||
+         name == "[::1]" || is_loopback_host(name);
 }
 
 bool AccessPolicy::allows_origin(const std::string& origin_header,
                                  const std::string& host_header) const {
   return origin_header == "http://" + host_header || origin_header == "https://" + host_header ||
-         manager_origins_.contains(origin_header);
+         manager_origins_.contains(convert_to_lower_case(origin_header));
 }
 
 bool AccessPolicy::allows_authorization(std::string_view method,

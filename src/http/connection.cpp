@@ -38,6 +38,7 @@ HttpConnection::HttpConnection(FileDescriptor socket, SSL_CTX* tls_context,
   tls_.reset(SSL_new(tls_context));
   if (!tls_ || SSL_set_fd(tls_.get(), socket_.get()) != 1) throw std::bad_alloc();
   SSL_set_accept_state(tls_.get());
+  SSL_set_mode(tls_.get(), SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);  // It may move to `unsent_`.
 }
 
 HttpConnection::Progress HttpConnection::receive_request() {
@@ -89,20 +90,35 @@ ssize_t HttpConnection::write(const char* source, size_t size) {
   // cpp-httplib does not repeat every partial write.
   Time deadline = get_monotonic_time() + kWriteTimeout;
   for (std::string_view rest(source, size); !rest.empty();) {
-    const ssize_t sent_size = send_bytes(rest);
+    const bool has_unsent = !unsent_.empty();
+    const ssize_t sent_size = send_bytes(has_unsent ? unsent_ : rest);
     if (sent_size > 0) {
-      rest.remove_prefix(sent_size);
+      has_unsent ? void(unsent_.erase(0, sent_size)) : rest.remove_prefix(sent_size);
       deadline = get_monotonic_time() + kWriteTimeout;
       continue;
     }
     if (sent_size < 0 || stopping_ || get_monotonic_time() >= deadline) {
       is_persistent_ = false;
+      unsent_.clear();
       return -1;
+    }
+    if (unsent_.size() + rest.size() <= kMaxUnsentSize) {
+      unsent_ += rest;
+      break;
     }
     pollfd entry{socket_.get(), poll_events_, 0};
     poll(&entry, 1, kStopCheckIntervalMs);
   }
   return static_cast<ssize_t>(size);
+}
+
+HttpConnection::Progress HttpConnection::send_response() {
+  while (!unsent_.empty()) {
+    const ssize_t size = send_bytes(unsent_);
+    if (size <= 0) return size == 0 ? Progress::kWaiting : Progress::kClosed;
+    unsent_.erase(0, size);
+  }
+  return Progress::kComplete;
 }
 
 bool HttpConnection::finish_response() {

@@ -15,6 +15,8 @@ class HttpConnection : public httplib::Stream {
  public:
   static constexpr size_t kMaxHeaderSize = 32 << 10;
   static constexpr size_t kMaxBodySize = 1 << 20;
+  /// `write` waits for the peer only beyond this. It exceeds each response that needs no token.
+  static constexpr size_t kMaxUnsentSize = 64 << 10;
 
   enum class Progress : uint8_t {
     kWaiting,   ///< Call again once get_poll_events occur.
@@ -28,7 +30,9 @@ class HttpConnection : public httplib::Stream {
 
   Progress receive_request();
   int16_t get_poll_events() const { return poll_events_; }
-  size_t get_buffered_size() const { return request_.size(); }
+  size_t get_buffered_size() const { return request_.size() + unsent_.size(); }
+  /// Sends what `write` has buffered, without blocking.
+  Progress send_response();
 
   /// True if the buffered request is a GET that asks for `Connection: keep-alive`, and has no body.
   /// Otherwise a second request could be the unread body of a refused one, without its Origin.
@@ -60,6 +64,7 @@ class HttpConnection : public httplib::Stream {
   const std::atomic<bool>& stopping_;
   int16_t poll_events_;
   std::string request_;
+  std::string unsent_;
   std::optional<size_t> expected_size_;  // Known once the headers are complete.
   bool is_chunked_ = false;
   bool is_persistent_ = false;

@@ -60,7 +60,7 @@ void HttpListener::poll_sockets() {
 
   auto entry = entries.begin() + 2;
   for (auto waiting = waiting_.begin(); waiting != waiting_.end(); ++entry) {
-    const bool remains = (entry->revents == 0 || handle_input(*waiting)) && now < waiting->deadline;
+    const bool remains = (entry->revents == 0 || handle_event(*waiting)) && now < waiting->deadline;
     waiting = remains ? std::next(waiting) : waiting_.erase(waiting);
   }
   if (eventfd_t count = 0; entries[0].revents != 0 && eventfd_read(wakeup_.get(), &count) == 0) {
@@ -91,8 +91,9 @@ void HttpListener::accept_connections() {
   }
 }
 
-bool HttpListener::handle_input(const Waiting& waiting) {
-  if (waiting.is_answered) return waiting.connection->discard_input();
+bool HttpListener::handle_event(Waiting& waiting) {
+  if (waiting.phase == Phase::kClose) return waiting.connection->discard_input();
+  if (waiting.phase == Phase::kResponse) return advance_response(waiting);
   const HttpConnection::Progress progress = waiting.connection->receive_request();
   if (progress == HttpConnection::Progress::kComplete && dispatched_count_ < kMaxDispatchedCount) {
     ++dispatched_count_;
@@ -101,14 +102,24 @@ bool HttpListener::handle_input(const Waiting& waiting) {
   return progress == HttpConnection::Progress::kWaiting;
 }
 
+bool HttpListener::advance_response(Waiting& waiting) {
+  const HttpConnection::Progress progress = waiting.connection->send_response();
+  if (progress != HttpConnection::Progress::kComplete)
+    return progress == HttpConnection::Progress::kWaiting;
+  const bool is_persistent = waiting.connection->finish_response();
+  waiting.phase = is_persistent ? Phase::kRequest : Phase::kClose;
+  waiting.deadline = get_monotonic_time() + (is_persistent ? kRequestTimeout : kLingerTimeout);
+  return true;
+}
+
 void HttpListener::serve_request(const std::shared_ptr<HttpConnection>& connection) {
   if (!stopping_) handler_(*connection);
-  const bool is_persistent = connection->finish_response();
+  Waiting waiting{connection, get_monotonic_time() + kRequestTimeout, Phase::kResponse};
+  const bool is_open = advance_response(waiting);
   --dispatched_count_;
+  if (!is_open) return;
   const std::lock_guard lock(mutex_);
-  answered_.push_back({connection,
-                       get_monotonic_time() + (is_persistent ? kRequestTimeout : kLingerTimeout),
-                       !is_persistent});
+  answered_.push_back(std::move(waiting));
   eventfd_write(wakeup_.get(), 1);
 }
 

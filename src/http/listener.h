@@ -7,9 +7,10 @@
 
 namespace talvik {
 
-/// Accepts connections and receives their requests on one thread, so that an idle or slow client
-/// occupies no worker. At its limits on connections and buffered bytes, and when the process runs
-/// out of descriptors, it closes the connection that has waited longest. No error ends it.
+/// Accepts connections and receives their requests on one thread, which also sends the ends of the
+/// responses, so that an idle or slow client occupies no worker. At its limits on connections and
+/// buffered bytes, and when the process runs out of descriptors, it closes the connection that has
+/// waited longest. No error ends it.
 class HttpListener {
  public:
   using RequestHandler = std::function<void(HttpConnection&)>;
@@ -21,17 +22,24 @@ class HttpListener {
   ~HttpListener();
 
  private:
-  /// A connection that waits for its request, or for the client to close after the response.
+  enum class Phase : uint8_t {
+    kRequest,
+    kResponse,  ///< The client has yet to take the end of the response.
+    kClose,     ///< The client has yet to close the connection.
+  };
+  /// A connection that waits for its client.
   struct Waiting {
     std::shared_ptr<HttpConnection> connection;
     Time deadline;
-    bool is_answered = false;
+    Phase phase = Phase::kRequest;
   };
 
   void poll_sockets();
   void accept_connections();
   /// Returns false if the connection no longer waits.
-  bool handle_input(const Waiting& waiting);
+  bool handle_event(Waiting& waiting);
+  /// Returns false if the connection has failed.
+  static bool advance_response(Waiting& waiting);
   void serve_request(const std::shared_ptr<HttpConnection>& connection);
   void enforce_limits();
 

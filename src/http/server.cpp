@@ -70,16 +70,25 @@ std::string create_content_security_policy(const Config& config) {
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
       "connect-src 'self'";
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
-    policy += " " + get_http_origin(config, {Role::kManager, index});
+    std::string source = get_http_origin(config, {Role::kManager, index});
+    // The grammar of a source has no underscore, so a wildcard replaces the labels that have one.
+    if (const size_t underscore = source.rfind('_'); underscore != std::string::npos) {
+      const size_t host_start = source.find("//") + 2;
+      source.replace(host_start, source.find_first_of(".:", underscore) - host_start, "*");
+    }
+    policy += " " + source;
   }
   return policy;
 }
 
 }  // namespace
 
+std::string format_json_body(const nlohmann::json& body) {
+  return body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
 void set_json_body(httplib::Response& response, const nlohmann::json& body) {
-  response.set_content(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n",
-                       "application/json");
+  response.set_content(format_json_body(body), "application/json");
 }
 
 HttpServer::HttpServer(const Config& config, NodeId node, size_t thread_count)

@@ -15,6 +15,7 @@ struct HttpError : std::runtime_error {
 };
 
 /// Replaces invalid UTF-8 in the strings of `body`.
+std::string format_json_body(const nlohmann::json& body);
 void set_json_body(httplib::Response& response, const nlohmann::json& body);
 
 /// The HTTP server on the `http_port` of a node. It speaks HTTPS if `security.tls_directory` is
