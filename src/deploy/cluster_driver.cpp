@@ -195,7 +195,8 @@ CommandResult ClusterDriver::submit_command(Command command, Duration timeout) {
   if (command.request_id == 0) command.request_id = draw_system_random();
   const Time deadline = get_monotonic_time() + timeout;
   while (true) {
-    CommandResult result = submit_launcher_command(deployment_.config, command, kRequestTimeout);
+    CommandResult result =
+        submit_launcher_command(deployment_.config, command, kRequestTimeout, retry_interval_);
     if (result.status != CommandResult::kNotActive || get_monotonic_time() > deadline)
       return result;
     advance(Time());
@@ -211,11 +212,18 @@ Duration ClusterDriver::get_stall_timeout() const {
          (is_in_first_event ? deployment_.config.selection.create_timeout : 0ns);
 }
 
-void ClusterDriver::start_monitor(Duration interval) {
+void ClusterDriver::start_monitor(const PollPlan& plan) {
+  progress_time_ = get_monotonic_time();
+  retry_interval_ = plan.spread;
+  if (monitor_) return refresh_status(plan);
+  monitor_time_ = progress_time_;
+  monitor_.emplace(deployment_.config, plan, hooks_.observe_status);
+}
+
+void ClusterDriver::refresh_status(const PollPlan& plan) {
   snapshot_.reset();
-  progress_time_ = monitor_time_ = get_monotonic_time();
-  if (!monitor_) monitor_.emplace(deployment_.config, hooks_.observe_status);
-  monitor_->set_interval(interval);
+  retry_interval_ = plan.spread;
+  monitor_time_ = monitor_->set_plan(plan);
 }
 
 void ClusterDriver::stop_monitor() {

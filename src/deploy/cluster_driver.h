@@ -46,8 +46,10 @@ class ClusterDriver {
   /// Repeats `command` for up to `timeout` while no manager is active.
   CommandResult submit_command(Command command, Duration timeout);
 
-  /// Polls the status at `interval`. The deployment must not change until stop_monitor.
-  void start_monitor(Duration interval = 20ms);
+  /// Polls the status. The deployment must not change until stop_monitor.
+  void start_monitor(const PollPlan& plan = {});
+  /// Drops the status, and makes the running monitor poll at once. This counts as no progress.
+  void refresh_status(const PollPlan& plan);
   void stop_monitor();
   /// Returns the latest status that was requested after the last start of the monitor or of a node.
   /// Returns null if there is none, or no manager answered. Valid until the next `advance`.
@@ -79,6 +81,7 @@ class ClusterDriver {
   std::optional<StatusMonitor> monitor_;
   std::shared_ptr<const StatusMonitor::Snapshot> snapshot_;
   Time monitor_time_;
+  Duration retry_interval_{};  // Commands are repeated no more often than the latest plan's polls.
   std::vector<uint64_t> progress_marks_;
   Time progress_time_;
   Time launch_time_;

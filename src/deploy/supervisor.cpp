@@ -17,6 +17,8 @@ constexpr Duration kHostStartupTime = 1s;
 constexpr Duration kShortTimeout = 5s;
 constexpr Duration kWaitMessageInterval = 3s;
 constexpr Duration kUpgradeCheckInterval = 1s;
+/// Exceeds the time for which LocalCluster::stop_all waits for killed processes.
+constexpr Duration kMaxStopTime = 70s;
 
 /// True if storage waits only for batches that no node has.
 bool lacks_only_lost_batches(const ClusterStatus& status) {
@@ -36,7 +38,8 @@ bool lacks_only_lost_batches(const ClusterStatus& status) {
 /// False if no event waits for the fragments of `source`, whose readout has no process.
 bool may_need_buffer(const ClusterStatus& status, SourceId source) {
   if (status.is_unconfirmed) return true;
-  if (!is_run_in_progress(status) || source >= status.readouts.size()) return false;
+  if (!is_run_in_progress(status)) return false;
+  if (source >= status.readouts.size()) return status.readouts.empty();  // A summary has none.
   const ReadoutReport& readout = status.readouts[source];
   return !readout.down || (!readout.masked && count_decided_events(status) < status.triggered);
 }
@@ -79,11 +82,13 @@ int Supervisor::supervise_nodes() {
     stop_requests_.remove_if(
         [](const PendingRequest& request) { return !request.client.is_connected(); });
     update_monitor();
+    release_idle_buffers();
     advance_reload();
     apply_common_edit();
     follow_upgrade();
     if (signals_.is_stop_requested() || !stop_requests_.empty()) result = advance_stop();
   }
+  for (const PendingRequest& request : stop_requests_) request.client.send_heartbeat(kMaxStopTime);
   driver_.stop_cluster();
   // The client may start the next cluster before this process has ended.
   deployment_.lock.reset();
@@ -110,40 +115,67 @@ void Supervisor::handle_request(SupervisorClient client) {
       .push_back({std::move(client), get_monotonic_time()});
 }
 
-// The managers of other hosts may stop before this supervisor is asked to.
-bool Supervisor::release_idle_buffers() {
-  if (is_whole_cluster()) return false;
+std::vector<NodeId> Supervisor::list_idle_buffers() {
+  if (is_whole_cluster()) return {};
   LocalCluster& cluster = driver_.get_cluster();
-  ProcessTable& processes = cluster.get_processes();
+  std::vector<NodeId> nodes = cluster.get_processes().list_flagged_buffers();
+  std::erase_if(nodes, [&](NodeId node) {
+    return cluster.get_processes().has_processes(node) ||
+           (cluster.is_start_pending(node) && !cluster.is_create_retry(node));
+  });
+  return nodes;
+}
+
+// The managers of other hosts may stop before this supervisor is asked to.
+void Supervisor::release_idle_buffers() {
   const ClusterStatus* status = driver_.get_status();
-  const bool has_run_ended =
-      status != nullptr && !status->is_unconfirmed && !is_run_in_progress(*status);
-  bool has_flag = false;
-  for (const NodeId node : processes.list_flagged_buffers()) {
-    if (processes.has_processes(node) ||
-        (cluster.is_start_pending(node) && !cluster.is_create_retry(node)))
-      continue;
-    if (has_run_ended) processes.clear_buffer_flag(node);
-    has_flag |= !has_run_ended;
+  if (status == nullptr || status->is_unconfirmed || is_run_in_progress(*status)) return;
+  for (const NodeId node : monitor_purpose_->idle_buffers)
+    driver_.get_cluster().get_processes().clear_buffer_flag(node);
+}
+
+// The hosts of a large cluster may all wait at once, so each asks for no more than it needs.
+std::optional<Supervisor::MonitorPurpose> Supervisor::get_monitor_purpose() {
+  const LocalCluster& cluster = driver_.get_cluster();
+  MonitorPurpose purpose{.idle_buffers = list_idle_buffers()};
+  bool needs_readouts = false;
+  if (signals_.is_stop_requested() || !stop_requests_.empty()) {
+    purpose.is_run_lock_held = cluster.is_run_lock_held();
+    purpose.is_stopping = is_whole_cluster() || purpose.is_run_lock_held ||
+                          !cluster.get_processes().list_flagged_buffers().empty();
+    // While the lock is held, the reports only show the progress of a raw tail.
+    needs_readouts =
+        purpose.is_stopping && (!purpose.is_run_lock_held ||
+                                get_poll_plan(StatusDetail::kNodes).spread < kShortTimeout / 4);
   }
-  return has_flag;
+  const bool is_changing_members =
+      !reload_requests_.empty() || !retiring_nodes_.empty() || !stopped_retired_nodes_.empty();
+  if (!purpose.is_stopping && !is_changing_members && !edit_check_end_ &&
+      purpose.idle_buffers.empty())
+    return std::nullopt;
+  const bool needs_filters =
+      (edit_check_end_ && is_edit_pending_) ||
+      (is_changing_members && std::ranges::count(joining_nodes_, Role::kFilter, &NodeId::role) > 0);
+  if (is_whole_cluster() || needs_readouts || needs_filters) {
+    purpose.detail = StatusDetail::kNodes;
+  } else if (is_changing_members) {
+    purpose.detail = StatusDetail::kStorage;
+  }
+  return purpose;
+}
+
+PollPlan Supervisor::get_poll_plan(StatusDetail detail) const {
+  return is_whole_cluster() ? PollPlan{}
+                            : create_host_poll_plan(deployment_.config, deployment_.nodes, detail);
 }
 
 void Supervisor::update_monitor() {
-  const bool awaits_run_end = release_idle_buffers();
-  const bool is_stopping = signals_.is_stop_requested() || !stop_requests_.empty();
-  const bool is_needed = awaits_run_end || is_stopping || !reload_requests_.empty() ||
-                         !retiring_nodes_.empty() || !stopped_retired_nodes_.empty() ||
-                         edit_check_end_;
-  // A status without a run may overrule the readouts only if it is newer than their claim.
-  const bool is_lock_held = is_stopping && driver_.get_cluster().is_run_lock_held();
-  const bool is_status_outdated =
-      (is_stopping && !was_stopping_) || (is_lock_held && !was_lock_held_);
-  was_stopping_ = is_stopping;
-  was_lock_held_ = is_lock_held;
-  if (std::exchange(is_monitoring_, is_needed) == is_needed && !is_status_outdated) return;
-  // The hosts of a large cluster may all wait at once.
-  is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
+  const auto previous = std::exchange(monitor_purpose_, get_monitor_purpose());
+  if (previous == monitor_purpose_) return;
+  if (!monitor_purpose_) return driver_.stop_monitor();
+  const PollPlan plan = get_poll_plan(monitor_purpose_->detail);
+  if (previous) return driver_.refresh_status(plan);
+  driver_.start_monitor(plan);
   next_report_time_ = get_monotonic_time() + kWaitMessageInterval;
 }
 
@@ -161,7 +193,7 @@ void Supervisor::follow_data_directory() try {
 }
 
 void Supervisor::follow_upgrade() try {
-  if (is_monitoring_ || get_monotonic_time() < next_upgrade_check_time_) return;
+  if (monitor_purpose_ || get_monotonic_time() < next_upgrade_check_time_) return;
   next_upgrade_check_time_ = get_monotonic_time() + kUpgradeCheckInterval;
   LocalCluster& cluster = driver_.get_cluster();
   const std::optional<ProcessHandover> processes = cluster.get_processes().create_handover();

@@ -34,12 +34,26 @@ class Supervisor {
     Time start_time;
   };
 
+  /// What the status is polled for. A status from before a change of it may not be used: for
+  /// example, one without a run may overrule the readouts only if it is newer than their claim.
+  struct MonitorPurpose {
+    StatusDetail detail = StatusDetail::kSummary;
+    bool is_stopping = false;
+    bool is_run_lock_held = false;     // Only while it is stopping.
+    std::vector<NodeId> idle_buffers;  // See list_idle_buffers.
+    bool operator==(const MonitorPurpose&) const = default;
+  };
+
   bool is_whole_cluster() const { return deployment_.is_whole_cluster(); }
   void handle_request(SupervisorClient client);
+  /// Returns `std::nullopt` if no status is needed.
+  std::optional<MonitorPurpose> get_monitor_purpose();
+  PollPlan get_poll_plan(StatusDetail detail) const;
   void update_monitor();
-  /// Clears the buffer's flag of each readout that stays down, once its run has ended. Returns true
-  /// while such a flag remains.
-  bool release_idle_buffers();
+  /// Returns the readout processes that stay down, and whose buffers have the flag of a run.
+  std::vector<NodeId> list_idle_buffers();
+  /// Clears their flags once the run has ended.
+  void release_idle_buffers();
   /// Moves to the directory that a mount or a rename has put at the path of the data directory.
   void follow_data_directory();
   /// Executes the installed program once all nodes run it, and nothing else is in progress.
@@ -90,12 +104,11 @@ class Supervisor {
   std::optional<Command> apply_command_;  // While the filters prepare its menu.
   Result selection_result_;               // Its message follows that of the reload.
   std::optional<Time> edit_check_end_;    // Set while apply_common_edit is undecided.
+  bool is_edit_pending_ = false;          // That check has seen a manager with an edited file.
   Time next_edit_check_time_;
   std::optional<DirectoryId> directory_id_ = read_directory_id(deployment_.data_directory);
   std::string directory_error_;  // Why follow_data_directory failed last, or empty.
-  bool is_monitoring_ = false;
-  bool was_stopping_ = false;  // This and the next are as of the last update_monitor.
-  bool was_lock_held_ = false;
+  std::optional<MonitorPurpose> monitor_purpose_;  // Set while the monitor runs.
   Time next_report_time_;
   Time next_upgrade_check_time_;
 };

@@ -19,7 +19,7 @@ namespace {
 
 constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kListingTimeout = 5s;
-constexpr Duration kEditCheckInterval = 500ms;
+constexpr Duration kManagerQueryTimeout = 500ms;
 
 bool is_checking_copies(const ClusterStatus& status) {
   return std::ranges::any_of(status.storage_nodes, [&](const StorageReport& node) {
@@ -112,8 +112,8 @@ bool is_common_selection(const Config& config, const ClusterStatus& status) {
     if (!filter.retired && (!is_reporting(filter) || filter.has_other_settings)) return false;
   }
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
-    const httplib::Result response = send_http_request(config, {Role::kManager, index},
-                                                       "/v1/status?local=true", kEditCheckInterval);
+    const httplib::Result response = send_http_request(
+        config, {Role::kManager, index}, "/v1/status?local=true", kManagerQueryTimeout);
     if (!response) return false;
     const auto document = nlohmann::json::parse(response->body, nullptr, false);
     const nlohmann::json::json_pointer pointer("/menu/selection_hash");
@@ -138,7 +138,7 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
   check_retirements(next);
 
   driver_.stop_monitor();
-  is_monitoring_ = false;
+  monitor_purpose_.reset();
   std::set<NodeId> former_nodes(deployment_.nodes.begin(), deployment_.nodes.end());
   change_members(deployment_, next, options.file, options.host);
   source_ = std::move(next);
@@ -295,11 +295,14 @@ std::string Supervisor::apply_selection(const ClusterStatus* status) {
 void Supervisor::apply_common_edit() {
   const Time now = get_monotonic_time();
   const ClusterStatus* status = driver_.get_status();
-  if (!edit_check_end_ || now < next_edit_check_time_) return;
-  next_edit_check_time_ = now + kEditCheckInterval;
+  if (!edit_check_end_) return;
   if (now > *edit_check_end_ || (status != nullptr && !status->menu.ignores_cluster_file))
     return edit_check_end_.reset();
-  if (status == nullptr || !is_common_selection(deployment_.config, *status)) return;
+  if (status == nullptr) return;
+  is_edit_pending_ = true;
+  if (monitor_purpose_->detail != StatusDetail::kNodes || now < next_edit_check_time_) return;
+  next_edit_check_time_ = now + get_poll_plan(StatusDetail::kNodes).interval;
+  if (!is_common_selection(deployment_.config, *status)) return;
   // All hosts send one `request_id`, so the filters start the selection once.
   const std::string hash = status->menu.selection_hash;
   const CommandResult result = driver_.submit_command(

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/thread_time.h"
 #include "plugin/selection/pause_meter.h"
 #include "plugin/selection/worker_group.h"
 
@@ -15,12 +16,6 @@ namespace {
 /// them after half of it, so a busy one is never woken for that.
 Duration get_check_interval(Duration timeout) {
   return std::clamp<Duration>(timeout / 8, 1ms, 100ms);
-}
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
 class WorkerPool final : public SelectionPool {
@@ -151,7 +146,7 @@ class WorkerPool final : public SelectionPool {
       group.get_scheduler().collect_verdicts();
       if (is_poll_due) group.get_scheduler().wake_further_workers();
     }
-    if (now >= pauses_.get_deadline()) pauses_.add_sample(now, read_thread_cpu_time());
+    if (now >= pauses_.get_deadline()) pauses_.add_sample(now, get_thread_cpu_time());
     if (is_check_due(now)) {
       // The time for which the whole node was paused is not charged to an event. A late check
       // counts as one interval at most, and shorter pauses are measured while an event is slow.
@@ -163,7 +158,7 @@ class WorkerPool final : public SelectionPool {
       if (std::ranges::any_of(groups_, [](auto& entry) {
             return entry.second.get_scheduler().has_charged_event();
           }))
-        pauses_.add_sample(now, read_thread_cpu_time());
+        pauses_.add_sample(now, get_thread_cpu_time());
     }
     results_.deliver_results(now);
     update_deadline();

@@ -14,7 +14,13 @@ namespace {
 
 constexpr Duration kFirstAttemptTimeout = 300ms;
 constexpr Duration kMaxAttemptTimeout = 5s;
-constexpr Duration kRoundInterval = 20ms;
+constexpr Duration kMinRetryInterval = 20ms;
+constexpr Duration kOverloadRetryInterval = 200ms;
+
+const char* get_detail_parameter(StatusDetail detail) {
+  if (detail == StatusDetail::kSummary) return "";
+  return detail == StatusDetail::kStorage ? "&nodes=map" : "&nodes=all";
+}
 
 bool is_from_active_manager(int status) { return status != 307 && status != 421 && status != 503; }
 
@@ -47,17 +53,20 @@ class ControlClient::Implementation {
                                           Time deadline, Duration attempt_timeout) {
     attempt_timeout_ = attempt_timeout;
     while (true) {
-      if (auto response = ask_each_manager(path, body, deadline)) return response;
-      if (get_monotonic_time() + kRoundInterval >= deadline) return std::nullopt;
-      std::this_thread::sleep_for(kRoundInterval);
+      std::optional<ApiResponse> response = ask_each_manager(path, body, deadline);
+      if (response && response->status != kOverloadStatus) return response;
+      const Duration interval =
+          std::max(retry_interval_, response ? kOverloadRetryInterval : kMinRetryInterval);
+      if (get_monotonic_time() + interval >= deadline) return std::nullopt;
+      std::this_thread::sleep_for(interval);
     }
   }
 
   std::optional<ApiResponse> request_status(Duration timeout, StatusDetail detail) {
-    const std::string path = fmt::format("{}?known_epoch={}{}", kStatusPath, known_epoch_,
-                                         detail == StatusDetail::kNodes ? "&nodes=all" : "");
-    std::optional<ApiResponse> response =
-        send_request(path, {}, get_monotonic_time() + timeout, kFirstAttemptTimeout);
+    const std::string path =
+        fmt::format("{}?known_epoch={}{}", kStatusPath, known_epoch_, get_detail_parameter(detail));
+    std::optional<ApiResponse> response = send_request(path, {}, get_monotonic_time() + timeout,
+                                                       get_status_attempt_timeout(config_, detail));
     if (!response || response->status != 200) return std::nullopt;
     known_epoch_ = response->epoch;  // The manager has confirmed a lower one.
     return response;
@@ -69,6 +78,8 @@ class ControlClient::Implementation {
     return send_request(fmt::format("{}?epoch={}", kCommandsPath, epoch), encode_command(command),
                         deadline, kFirstAttemptTimeout);
   }
+
+  void set_retry_interval(Duration interval) { retry_interval_ = interval; }
 
   std::string describe_failure() const {
     std::string text = "no active manager answered";
@@ -123,13 +134,25 @@ class ControlClient::Implementation {
   std::vector<std::string> failures_;  // Indexed by manager.
   uint16_t manager_ = 0;               // The next one to ask.
   Duration attempt_timeout_{};
+  Duration retry_interval_{};
   uint64_t known_epoch_ = 0;
 };
+
+// The manager does the work of an attempt even if the client has given up on it.
+Duration get_status_attempt_timeout(const Config& config, StatusDetail detail) {
+  const Duration time_per_node = detail == StatusDetail::kNodes ? 1000us : 250us;
+  return std::min<Duration>(kFirstAttemptTimeout + std::ssize(config.nodes) * time_per_node,
+                            kMaxAttemptTimeout);
+}
 
 ControlClient::ControlClient(const Config& config)
     : implementation_(std::make_unique<Implementation>(config)) {}
 
 ControlClient::~ControlClient() = default;
+
+void ControlClient::set_retry_interval(Duration interval) {
+  implementation_->set_retry_interval(interval);
+}
 
 std::optional<ClusterStatus> ControlClient::get_status(Duration timeout, StatusDetail detail) {
   const std::optional<ApiResponse> response = implementation_->request_status(timeout, detail);

@@ -9,8 +9,12 @@ namespace talvik {
 
 enum class StatusDetail : uint8_t {
   kSummary,  ///< Without `readouts`, `filters` and `storage_nodes`.
+  kStorage,  ///< Without `readouts` and `filters`.
   kNodes,
 };
+
+/// Returns the time that a manager gets for the first attempt of a request for the status.
+Duration get_status_attempt_timeout(const Config& config, StatusDetail detail);
 
 struct ApiResponse {
   int status = 0;  ///< The HTTP status code.
@@ -27,6 +31,9 @@ class ControlClient {
  public:
   explicit ControlClient(const Config& config);
   ~ControlClient();
+
+  /// Sets the pause after every manager has been asked in vain. It is at least 20 ms.
+  void set_retry_interval(Duration interval);
 
   /// Returns `std::nullopt` if no active manager answers within `timeout`.
   std::optional<ClusterStatus> get_status(Duration timeout,

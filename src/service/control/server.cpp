@@ -17,6 +17,7 @@
 #include "service/control/diagnosis.h"
 #include "service/control/metrics.h"
 #include "service/control/routes.h"
+#include "service/control/shared_result.h"
 #include "service/control/status_document.h"
 #include "service/control/status_summary.h"
 #include "service/data/shift_queries.h"
@@ -27,11 +28,29 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr size_t kThreadCount = 16;
-/// Requests that wait for a storage node leave the other threads to run control.
-constexpr ptrdiff_t kMaxArchiveQueries = kThreadCount / 2;
+constexpr ptrdiff_t kMaxArchiveQueries = 8;
+constexpr ptrdiff_t kMaxDetailRequests = 16;  // For each of `nodes=map` and `nodes=all`.
+/// The threads beyond these limits are left to commands and summaries.
+constexpr size_t kThreadCount = kMaxArchiveQueries + 2 * kMaxDetailRequests + 16;
 constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kConfirmationPollInterval = 10ms;
+
+struct StatusAnswer {
+  ClusterStatus status;
+  std::string body;
+};
+
+/// The requests for one kind of document with node detail, which has 1 MB at 1,900 nodes.
+struct DetailRequests {
+  std::counting_semaphore<> permits{kMaxDetailRequests};
+  SharedResult<StatusAnswer> answer;
+};
+
+/// Returns a handle that releases the permit. Throws HttpError with `status` if there is none.
+std::shared_ptr<void> acquire_permit(std::counting_semaphore<>& permits, int status) {
+  if (!permits.try_acquire()) throw HttpError(status, "too many queries are in progress");
+  return {&permits, [](std::counting_semaphore<>* semaphore) { semaphore->release(); }};
+}
 
 /// Repeats `query` while it throws OutdatedStatus, for kConfirmationTimeout from its first failure.
 /// Its argument is the time of this call.
@@ -169,9 +188,7 @@ class ControlServer::Implementation {
   HttpServer::Handler bind_archive_handler(void (Implementation::*method)(const Request&, Response&)
                                                const) {
     return [this, method](const Request& request, Response& response) {
-      if (!archive_permits_.try_acquire()) throw HttpError(503, "too many queries are in progress");
-      const auto release = [](auto* permits) { permits->release(); };
-      const std::unique_ptr<std::counting_semaphore<>, decltype(release)> permit(&archive_permits_);
+      const std::shared_ptr<void> permit = acquire_permit(archive_permits_, 503);
       (this->*method)(request, response);
     };
   }
@@ -220,18 +237,39 @@ class ControlServer::Implementation {
     throw HttpError(307, fmt::format("standby; {} was last active", format_node_id(active)));
   }
 
+  StatusAnswer create_status_answer(NodeDetail detail) const {
+    ClusterStatus status = get_status();
+    std::string body = format_json_body(create_status_document(
+        *members_.load(), status, monitor_.get_history().get_recent_activity(), detail));
+    return {std::move(status), std::move(body)};
+  }
+
   void serve_status(const Request& request, Response& response) const {
     const NodeDetail detail = parse_node_detail(request.get_param_value("nodes"));
-    ClusterStatus status = request.get_param_value("local") == "true"
-                               ? get_status()
-                               : get_active_status(request, response);
-    // Either this manager was replaced, or `restore-log` has lowered the epoch.
-    if (status.active && status.epoch < parse_optional_integer(request, "known_epoch"))
-      status = get_confirmed_status(request, response);
-    set_epoch_headers(status, request, response);
-    set_json_body(response,
-                  create_status_document(*members_.load(), std::move(status),
-                                         monitor_.get_history().get_recent_activity(), detail));
+    const uint64_t known_epoch = parse_optional_integer(request, "known_epoch");
+    DetailRequests* requests = detail == NodeDetail::kAll   ? &node_requests_
+                               : detail == NodeDetail::kMap ? &map_requests_
+                                                            : nullptr;
+    const auto permit = requests ? acquire_permit(requests->permits, kOverloadStatus) : nullptr;
+    const auto answer = repeat_while_outdated([&](Time request_time) {
+      const auto create_answer = [&] { return create_status_answer(detail); };
+      auto result = requests ? requests->answer.get_fresh_value(create_answer)
+                             : std::make_shared<const StatusAnswer>(create_answer());
+      const ClusterStatus& status = result->status;
+      set_epoch_headers(status, request, response);
+      if (!status.active && request.get_param_value("local") != "true")
+        redirect_to_active(status, request, response);
+      // Either this manager was replaced, or `restore-log` has lowered the epoch.
+      if (status.active && status.epoch < known_epoch) check_confirmation(status, request_time);
+      return result;
+    });
+    // The permit also covers the transmission.
+    response.set_content_provider(
+        answer->body.size(), "application/json",
+        [answer, permit](size_t offset, size_t size, httplib::DataSink& sink) {
+          const std::string_view part = std::string_view(answer->body).substr(offset, size);
+          return sink.write(part.data(), part.size());
+        });
   }
 
   void serve_history(const Request& request, Response& response) const {
@@ -386,6 +424,8 @@ class ControlServer::Implementation {
   TargetProxy proxy_;
   ClusterMonitor monitor_;
   std::counting_semaphore<> archive_permits_{kMaxArchiveQueries};
+  mutable DetailRequests map_requests_;
+  mutable DetailRequests node_requests_;
   HttpServer server_;
 };
 

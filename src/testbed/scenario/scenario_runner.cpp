@@ -80,7 +80,7 @@ void ScenarioRunner::take_run() {
   const Time end_time = duration > Duration{} ? start_time + duration : kNever;
   next_progress_time_ = start_time + console_.get_progress_interval();
   injector_.begin_run(run, start_time);
-  driver_.start_monitor(kRunningPollInterval);
+  driver_.start_monitor({.interval = kRunningPollInterval});
   const auto has_ended = [&] {
     const ClusterStatus* status = driver_.get_status();
     return status != nullptr && status->run == run && status->state >= RunState::kDraining;

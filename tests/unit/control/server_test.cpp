@@ -89,6 +89,33 @@ TEST_F(ControlServerTest, redirect_from_standby) {
   EXPECT_EQ(json::parse(connect_to_manager(0).Get("/v1/status?local=true")->body)["active"], false);
 }
 
+TEST_F(ControlServerTest, serve_commands_while_node_details_are_not_read) {
+  config_.cluster.filters = 8000;  // The document exceeds the buffers of a socket.
+  start_managers();
+  const std::string request = "GET /v1/status?nodes=all HTTP/1.1\r\nHost: localhost\r\n\r\n";
+  const sockaddr_in address{.sin_family = AF_INET,
+                            .sin_port = htons(config_.nodes.at({Role::kManager, 1}).http_port),
+                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < 100; ++index) {
+    const int client = sockets.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    const int segment_size = 1400;
+    setsockopt(client, IPPROTO_TCP, TCP_MAXSEG, &segment_size, sizeof segment_size);
+    ASSERT_EQ(connect(client, reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    ASSERT_EQ(send(client, request.data(), request.size(), 0), std::ssize(request));
+  }
+  ASSERT_EQ(post(kStopCommand).status, 200);
+  EXPECT_EQ(get("/v1/status").status, 200);
+  EXPECT_EQ(get("/v1/status?nodes=map").status, 200);
+  std::set<std::string> status_lines;
+  for (const FileDescriptor& client : sockets) {
+    std::string line(12, ' ');
+    recv(client.get(), line.data(), line.size(), MSG_WAITALL);
+    status_lines.insert(line);
+  }
+  EXPECT_THAT(status_lines, testing::ElementsAre("HTTP/1.1 200", "HTTP/1.1 429"));
+}
+
 TEST_F(ControlServerTest, balance_counts_before_trigger_reports) {
   start_managers();
   EXPECT_EQ(json::parse(get("/v1/status").body)["in_flight"], 10);
@@ -140,6 +167,24 @@ TEST_F(ControlServerTest, reject_other_origins_and_hosts) {
   EXPECT_EQ(response.status, 200);
   EXPECT_EQ(response.get_header_value("Access-Control-Allow-Origin"), peer_origin);
   EXPECT_EQ(get("/v1/status", {{"Host", "localhost:9000"}}).status, 200);
+}
+
+TEST(ConsoleOriginTest, allow_managers_with_capitals_and_underscores) {
+  const ReservedPort port;
+  Config config;
+  config.security.api_token = "0123456789abcdef";
+  config.nodes[{Role::kManager, 0}].http_port = port.get_port();
+  config.nodes[{Role::kManager, 1}].endpoint.host = "Ctrl-1";
+  config.nodes[{Role::kManager, 2}].endpoint.host = "ctrl_2.example";
+  HttpServer server(config, {Role::kManager, 0}, 1);
+  server.add_public_file("/", "console", "text/plain");
+  server.start();
+  const httplib::Result result =
+      httplib::Client("127.0.0.1", port.get_port()).Get("/", {{"Origin", "http://ctrl-1:0"}});
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status, 200);
+  EXPECT_THAT(result->get_header_value("Content-Security-Policy"),
+              testing::EndsWith(" http://Ctrl-1:0 http://*.example:0"));
 }
 
 TEST_F(ControlServerTest, require_token_except_for_console_files) {
