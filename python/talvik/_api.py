@@ -76,6 +76,11 @@ class ApiClient:
             raise InputError(message)
         raise ConnectionError(message)
 
+    def find_managers(self) -> None:
+        """Learns the other managers from the given URL, which may be that of a standby."""
+        if len(self._manager_urls) == 1:
+            self.fetch_document("/v1/status?local=true&nodes=none")
+
     def fetch_document(self, path: str, min_run: int = 0) -> dict[str, Any]:
         """Returns the JSON of GET `path` from the active manager.
 

@@ -153,4 +153,5 @@ def fetch_histograms(cluster: PathArgument, run: int, *, first_block: int = 0,
     parameters = {"first_block": first_block, "name": name,
                   **({} if end_block is None else {"end_block": end_block})}
     client = ApiClient(cluster, token, ca_file, read_timeout_s=_QUERY_TIMEOUT_S)
+    client.find_managers()
     return Histograms(client.fetch_document(f"/v1/runs/{run}/histograms?{urlencode(parameters)}"))

@@ -21,7 +21,7 @@ target_link_libraries(talvik-selection-worker PRIVATE talvik_selector)
 # With lazy binding, each forked worker would resolve its symbols again. The runtimes are static, so
 # that a selection can bring its own.
 target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed LINKER:-z,now
-  -static-libstdc++ -static-libgcc)
+  LINKER:--export-dynamic-symbol=exit -static-libstdc++ -static-libgcc)
 set_target_properties(talvik-selection-worker PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)
 install(TARGETS talvik-selection-worker RUNTIME DESTINATION lib/talvik)

@@ -98,7 +98,8 @@ struct KeptVerdict {
   uint16_t index = 0;    ///< In the block.
   PathList fired_paths;  ///< Before prescales. Empty if it is unselected, or the selection failed.
   uint32_t products_checksum = 0;  ///< The CRC32C of the products that came with `fired_paths`.
-  TALVIK_FIELDS(index, fired_paths, products_checksum)
+  Duration trigger_time = -1ns;    ///< As in the Assignment of the attempt that gave it.
+  TALVIK_FIELDS(index, fired_paths, products_checksum, trigger_time)
 };
 
 /// Manager to filter.
@@ -185,8 +186,8 @@ struct SelectionTimes {
 struct ReportedConditions {
   uint32_t luminosity_block = 0;
   std::string version;
-  TALVIK_FIELDS(luminosity_block, version)
-  auto operator<=>(const ReportedConditions&) const = default;
+  uint16_t filter = 0;  ///< The first whose slot has given such a verdict.
+  TALVIK_FIELDS(luminosity_block, version, filter)
 };
 
 /// What all events of an attempt share of their stages.

@@ -9,7 +9,7 @@ import pytest
 from selenium.webdriver.support.select import Select
 
 from browser import Browser
-from control_api import get_active_node, get_active_origin, request_from_active_manager
+from control_api import get_active_node, get_active_origin, read_token, request_from_active_manager
 from harness import wait_until
 from run_support import (NO_RESTARTS, query_cluster, read_metrics, send_request, start_run, talvik,
                          wait_for_blocks, wait_for_failover)
@@ -125,6 +125,18 @@ def test_show_the_same_sums_everywhere(cluster, tmp_path):
 
 def read_headers(directory):
     return {path.name: path.read_bytes()[:46] for path in directory.glob("*.tvh")}
+
+
+def test_fetch_histograms_at_the_url_of_any_manager(cluster):
+    cluster.up({**create_settings(), "cluster.managers": 2})
+    cluster.control("start")
+    cluster.wait_for_events()
+    urls = stop_run(cluster)["managers"]
+    expected = fetch_histograms(cluster)
+    assert len(urls) == 2
+    for url in urls:
+        histograms = talvik.fetch_histograms(url, 1, token=read_token(cluster))
+        assert histograms.filled_count == expected.filled_count > 0
 
 
 def test_read_the_other_copy_of_a_damaged_or_missing_file(cluster):

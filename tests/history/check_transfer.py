@@ -6,14 +6,16 @@ from history_model import FLAG_SELECTION_ERROR, PATH_NAMES
 def list_expected_streams(run, outcome):
     if not outcome.kept:
         return set()
-    if outcome.kept["flags"] & FLAG_SELECTION_ERROR:
-        return {"errors"}
+    error_streams = {"errors"} if outcome.kept["flags"] & FLAG_SELECTION_ERROR else set()
+    if error_streams and not outcome.kept["paths"]:
+        return error_streams
     if not outcome.is_selected():
         return {"incomplete"}
     streams = {path["name"]: path.get("streams")
                for path in run.configuration.get("selection", {}).get("path", [])}
-    return {stream for index, name in enumerate(PATH_NAMES) if outcome.kept["paths"] >> index & 1
-            for stream in streams.get(name) or ["untagged"]}
+    return error_streams | {
+        stream for index, name in enumerate(PATH_NAMES) if outcome.kept["paths"] >> index & 1
+        for stream in streams.get(name) or ["untagged"]}
 
 
 def check_event_files(history, run, block, event):

@@ -104,6 +104,11 @@ class AsynchronousSelection {
           has_fault(event, "completes_twice") ? event.get_output().get_handle() : nullptr;
       event.run([&](const talvik_event& input, talvik::SelectionOutput output) {
         if (has_fault(event, "own_crash")) std::raise(SIGSEGV);
+        if (has_fault(event, "exit")) {
+          static const std::string marker = parameters_["log"].get<std::string>() + ".exit";
+          std::atexit([] { std::ofstream(marker).put('\n'); });
+          std::exit(EXIT_FAILURE);
+        }
         if (has_fault(event, "throw")) throw std::runtime_error("the fit has failed");
         const auto* payload = static_cast<const uint8_t*>(input.fragments[0].payload);
         if (payload < memory_.data() || payload > memory_.data() + memory_.size()) std::abort();

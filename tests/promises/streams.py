@@ -24,11 +24,10 @@ def get_stream_table(checker, name):
 
 
 def get_streams(checker, outcome):
-    if outcome.flags & 2:
-        return {"errors"}
+    error_streams = {"errors"} if outcome.flags & 2 else set()
     if not outcome.paths:
-        return {"incomplete"} if outcome.is_kept else set()
-    return {
+        return error_streams or ({"incomplete"} if outcome.is_kept else set())
+    return error_streams | {
         stream
         for path in checker.record.settings["selection.path"]
         if outcome.paths >> PATHS[path["name"]] & 1

@@ -87,6 +87,19 @@ TEST_P(HistogramRace, CountHedgedEventsOnce) {
   EXPECT_GT(cluster->get_status(cluster->get_leader()).counts.reassigned, 0);
 }
 
+TEST_P(HistogramRace, RepeatWinsThatABrokenConnectionHasLost) {
+  start_pool();
+  const NodeId builder = wait_for_builder();
+  const NodeId manager = cluster->get_leader();
+  Network& network = cluster->get_network();
+  network.block_link(manager, builder);
+  simulator.run_for(300ms);
+  network.break_connection(manager, builder, 1ms);
+  simulator.run_for(300ms);
+  network.unblock_link(manager, builder);
+  EXPECT_EQ(count_omitted_events(), 0);
+}
+
 TEST_P(HistogramRace, OmitOnlyTheUnsentSumsOfALostFilter) {
   start_pool();
   restart_node(wait_for_builder(), StopMode::kKill);

@@ -58,6 +58,61 @@ TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfTrigger) {
   expect_first_verdicts();
 }
 
+TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfTriggerAndFailover) {
+  run_outage([this] {
+    restart_node(kTriggerId, StopMode::kKill);
+    simulator.run_for(GetParam() % 2 * 500ms);
+    restart_node(cluster->get_leader(), StopMode::kKill);
+  });
+  expect_first_verdicts();
+}
+
+TEST_P(KeptVerdictRace, CommitFirstVerdictThatReachesNewManagerLate) {
+  run_outage([this] {
+    restart_node(cluster->get_leader(), StopMode::kKill);
+    cluster->get_network().should_delay = [](const Message& message) {
+      return message.sender == kFilter0 && message.type == ProgressReport::kType;
+    };
+    // A hedge may overtake the verdicts that this filter gives meanwhile.
+    const auto record_verdicts = cluster->on_send;
+    cluster->on_send = [&](const Message& message) {
+      if (message.sender != kFilter0) record_verdicts(message);
+    };
+    simulator.run_for(700ms);
+    cluster->on_send = record_verdicts;
+    cluster->get_network().should_delay = nullptr;
+  });
+  expect_first_verdicts();
+}
+
+TEST_P(KeptVerdictRace, CommitFirstRejectionAfterRestartOfTriggerInLogOutage) {
+  start_cluster({"cluster.managers=1", "cluster.filters=3", "trigger.rate=200Hz",
+                 "readout.buffer_size=200kB"},
+                {.accept_fraction = 0.2, .has_filter_verdicts = true}, HardwareSettings{});
+  std::set<EventNumber> rejected_events;
+  cluster->on_send = [&](const Message& message) {
+    const ProgressReport report = message.decode_as<ProgressReport>().value_or(ProgressReport{});
+    for (const AttemptProgress& progress : report.attempts) {
+      for (const RejectedEvent& rejected : progress.rejected)
+        rejected_events.insert(progress.events.first + rejected.index);
+    }
+  };
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(1500ms);
+  cluster->on_send = nullptr;
+  simulator.run_for(500ms);
+  restart_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(300ms);
+  set_log_fault(LogFault::kNone);
+  finish_test();
+  EXPECT_GT(rejected_events.size(), 100);
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const KeptEvent& kept : outcome.kept) {
+      EXPECT_FALSE(kept.paths != 0 && rejected_events.contains(outcome.first_event + kept.index));
+    }
+  }
+}
+
 TEST_P(KeptVerdictRace, CommitFirstVerdictAfterRestartOfFilter) {
   run_outage([this] { restart_node(kFilter0, StopMode::kKill); });
   expect_first_verdicts();

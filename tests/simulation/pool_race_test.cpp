@@ -68,6 +68,16 @@ TEST_P(PoolRace, CommitVerdictUnderTheNameOfItsLender) {
   finish_test();
 }
 
+TEST_P(PoolRace, RecordConditionsUnderTheNameOfTheFilterThatLoadedThem) {
+  start_pool({"selection.slots=8", "trigger.rate=800Hz", "trigger.luminosity_block=100ms"});
+  simulator.run_for(4s);
+  finish_test();
+  const std::vector<ConditionsRecord> records = get_records<ConditionsRecord>();
+  EXPECT_GT(records.size(), 100);
+  for (const ConditionsRecord& record : records)
+    EXPECT_EQ(record.version, fmt::format("{}.{}", record.luminosity_block, record.filter));
+}
+
 TEST_P(PoolRace, SelectEventOfKilledLenderElsewhere) {
   start_pool();
   wait_for_task();

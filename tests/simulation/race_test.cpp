@@ -418,6 +418,26 @@ TEST_P(Race, StoreEventsOfHungSelectionAcrossFailover) {
   }));
 }
 
+TEST_P(Race, ExcludeFailingFilterFromBacklogOfStoppingRun) {
+  constexpr uint16_t kFilterCount = 4;
+  start_cluster(
+      {"cluster.filters=4", "selection.slots=2", "trigger.rate=500Hz", "readout.buffer_size=2MB"},
+      {.accept_fraction = 0.02, .event_selection_time = 10ms, .failing_filter = {{0, 500}}});
+  for (uint16_t index = 0; index < kFilterCount; ++index)
+    cluster->get_process({Role::kFilter, index}).pause();
+  simulator.run_for(6s);
+  cluster->submit_command({Command::kStop});
+  simulator.run_for(1s);
+  for (uint16_t index = 0; index < kFilterCount; ++index)
+    cluster->get_process({Role::kFilter, index}).resume();
+  wait_for("the run has stopped", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_GT(finish_test().rejected_count, 2000);
+  int64_t error_count = 0;
+  for (const BlockOutcome& outcome : get_outcomes())
+    error_count += std::ranges::count(outcome.kept, kEventSelectionError, &KeptEvent::flags);
+  EXPECT_LT(error_count, 200);
+}
+
 TEST_P(Race, ThrottleStorageWhileReadoutIsDown) {
   constexpr double kMaxWriteRate = 50e3;
   constexpr uint64_t kMemory = 32768;

@@ -226,6 +226,8 @@ Verdict Workload::get_verdict(RunNumber run, EventNumber event, uint16_t filter)
   Random random = create_random(*this, kVerdictStream, run,
                                 has_filter_verdicts ? combine_seeds(event, filter) : event);
   if (random.draw_uniform() < error_fraction) return {.error = true};
+  if (failing_filter && filter == failing_filter->first && event >= failing_filter->second)
+    return {.error = true};
   if (random.draw_uniform() >= accept_fraction) return {};
   Verdict verdict{join_paths(1 + random.draw_below(7))};
   if (random.draw_below(4) == 0) verdict.fired_paths.push_back(kPathCount - 1);

@@ -40,6 +40,8 @@ struct Workload {
   double slow_fraction = 0;           ///< Of the jobs: they take up to 400 ms.
   double long_fraction = 0;           ///< Of the events: each attempt takes up to 1.5 s.
   bool has_filter_verdicts = false;   ///< Each filter draws other verdicts.
+  /// The selection of this filter fails on each event from this one on.
+  std::optional<std::pair<uint16_t, EventNumber>> failing_filter;
   /// If set: the selection of an event does not end while this returns true.
   std::function<bool(uint16_t filter, EventNumber event)> should_hold;
   bool has_flow_control = false;  ///< Of the sources that take their triggers from the readout.

@@ -59,7 +59,7 @@ std::vector<std::string> TriggerPaths::list_streams() const {
 }
 
 std::vector<std::string> TriggerPaths::list_streams(const StoredEvent& event) const {
-  if (event.selection_error) return {kErrorStream};
+  if (event.selection_error && event.path_indices.empty()) return {kErrorStream};
   if (!event.selected) return {kIncompleteStream};
   std::vector<std::string> streams = list_tags(event.path_indices);
   const auto is_untagged = [this](uint16_t index) {
@@ -68,8 +68,11 @@ std::vector<std::string> TriggerPaths::list_streams(const StoredEvent& event) co
   if ((streams.empty() || std::ranges::any_of(event.path_indices, is_untagged)) &&
       std::ranges::count(streams, kUntaggedStream) == 0) {
     streams.emplace_back(kUntaggedStream);
-    std::ranges::sort(streams);
   }
+  // It has the paths of an earlier verdict, and may lack their products.
+  if (event.selection_error && std::ranges::count(streams, kErrorStream) == 0)
+    streams.emplace_back(kErrorStream);
+  std::ranges::sort(streams);
   return streams;
 }
 

@@ -1,28 +1,13 @@
 #include "plugin/worker/slot_runner.h"
 
-#include <unistd.h>
-
 #include "plugin/worker/end_notifier.h"
+#include "plugin/worker/exit_guard.h"
 
 namespace talvik {
-namespace {
-
-// `exit` destroys the thread-local objects first, and then the static ones that other slots still
-// use. Their crashes would count against their events.
-struct ExitGuard {
-  pid_t process_id = getpid();
-  ~ExitGuard() {
-    if (getpid() == process_id) _exit(EXIT_FAILURE);
-  }
-};
-
-}  // namespace
 
 void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
   consumer_.prepare_thread();
-  if (setup_.thread_count > 1) {
-    thread_local const ExitGuard guard;
-  }
+  if (setup_.thread_count > 1) guard_thread_exit();
   EndNotifier notifier(selector, consumer_.get_queue(), slot, setup_.end_timeout);
   ClaimedTask task;
   size_t uncollected_size = 0;

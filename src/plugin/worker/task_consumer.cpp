@@ -7,6 +7,8 @@
 
 #include <csignal>
 
+#include "plugin/worker/exit_guard.h"
+
 namespace talvik {
 namespace {
 
@@ -74,6 +76,7 @@ void TaskConsumer::enable_concurrency() {
   protection_.enable_concurrency();
   queue_protection = &protection_;
   worker_process_id = getpid();
+  guard_exit();
 }
 
 // A forked process inherits no page table entries for shared or file pages. All workers of a farm

@@ -65,11 +65,11 @@ std::vector<std::vector<SourceId>> list_exempt_sources(const Assignment& assignm
 }
 
 void add_conditions(std::vector<ReportedConditions>& conditions, const Assignment& assignment,
-                    const Verdict& verdict) {
+                    const Verdict& verdict, SlotOwner owner) {
   const std::string& version = verdict.conditions_version;
   if (version.empty() || std::ranges::count(conditions, version, &ReportedConditions::version) > 0)
     return;
-  conditions.push_back({assignment.luminosity_block, version});
+  conditions.push_back({assignment.luminosity_block, version, owner.filter});
 }
 
 // Returns the fragments that are stored of `event`.
@@ -116,10 +116,12 @@ const KeptVerdict* find_first_verdict(const Assignment& assignment, const EventR
   return is_kept && !result.verdict.error ? &*kept : nullptr;
 }
 
-KeptVerdict describe_verdict(const EventResult& result) {
+KeptVerdict describe_verdict(const Assignment& assignment, const EventResult& result) {
   const auto index = static_cast<uint16_t>(result.event_index);
   if (result.verdict.error) return {index};
-  return {index, result.verdict.fired_paths, compute_crc32c(result.verdict.products)};
+  const std::vector<Duration>& times = assignment.trigger_times;
+  return {index, result.verdict.fired_paths, compute_crc32c(result.verdict.products),
+          index < times.size() ? times[index] : -1ns};
 }
 
 // True if the products of `verdict` may lack what the `first` one had added for `kept_paths`.
@@ -293,7 +295,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       if (assignment.is_pooled) progress.owners.push_back(owner);
       if (is_late(*block.attempt, index, latency_limit_, now))
         sender_.add_late_verdict(progress, {static_cast<uint16_t>(index), block.times, times});
-      add_conditions(progress.conditions, assignment, verdict);
+      add_conditions(progress.conditions, assignment, verdict, owner);
       end_event(block, index);
     } else {
       const bool is_complete = assignment.masked_sources == block.get_exempt_sources(index);
@@ -302,7 +304,8 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       int flags = (is_complete ? 0 : kEventIncomplete) | (has_error ? kEventSelectionError : 0);
       if (!has_error && block.attempt->menu->reduction.is_reduced(paths)) flags = kEventReduced;
       sample_event(block, index, flags, paths, now);
-      sender_.add_storing(assignment, first != nullptr ? *first : describe_verdict(result));
+      sender_.add_storing(assignment,
+                          first != nullptr ? *first : describe_verdict(assignment, result));
       const PathView high_paths = get_high_paths(paths);
       keep_event(block,
                  {{index,
@@ -461,7 +464,8 @@ void BlockSelector::write_batches(Block& block, Time now) {
       outcome.payload_bytes += block.payload_sizes[event->index];
       fired_paths.push_back(event->verdict.fired_paths);
       slot_times.push_back(event->times);
-      add_conditions(conditions, attempt.assignment, event->verdict);
+      add_conditions(conditions, attempt.assignment, event->verdict,
+                     event->owner.value_or(SlotOwner{}));
       const EventContext context{attempt.assignment.luminosity_block,
                                  get_trigger_type(attempt.assignment.trigger_types, event->index),
                                  event->verdict.conditions_version};

@@ -15,6 +15,9 @@
 namespace talvik {
 namespace {
 
+// A filter's first report repeats the verdicts of its kept events, which can take many round trips.
+// An assignment before its end would give those events a second verdict.
+constexpr Duration kMaxListingTime = 2s;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kStatusInterval = 50ms;
 // For storage nodes, while their answers would queue with the reports of the filters.
@@ -69,13 +72,14 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
 
 void ActiveManager::handle_connect(NodeId peer, Time now) {
   if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
-  if (peer.role == Role::kFilter) scheduler_.get_wins().send_wins(peer.index, now);
+  if (peer.role == Role::kFilter) scheduler_.get_wins().repeat_wins(peer.index, now);
   ManagerStatus status = create_status(now);
   if (peer.role == Role::kReadout) missing_events_.fill_status(peer.index, status);
   transport_.send(peer, status);
 }
 
 void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
+  if (peer.role == Role::kFilter) listing_filters_.erase(peer.index);
   disks_.handle_disconnect(peer);
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
@@ -128,7 +132,10 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
       return late.source >= settings_.source_count && late.source != LateSource::kAllSources;
     };
     if (std::ranges::any_of(status.late_sources, is_unknown)) return false;
-    if (!scheduler_.get_filters().get_filter(filter).status_time) extend_adoption(now);
+    if (!scheduler_.get_filters().get_filter(filter).status_time) {
+      extend_adoption(now);
+      listing_filters_.insert(filter);
+    }
     scheduler_.handle_status(filter, std::move(status), now);
     return true;
   };
@@ -138,6 +145,7 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     receive_delay_.add_round_trip(now - send_time);
     admission_.add_echo(send_time, now);
     assignments_.add_filter(filter);
+    listing_filters_.erase(filter);
   };
   const auto is_open = [this](RunNumber run) {
     return is_current_run(run) && ledger_.is_run_open();
@@ -297,7 +305,9 @@ Time ActiveManager::advance(Time now) {
   if (now >= check_time_ + kCheckInterval) run_periodic_checks(now);
   FilterStatusSender& status_sender = scheduler_.get_status_sender();
   Time deadline = std::min(check_time_ + kCheckInterval, status_sender.send_due_statuses(now));
-  is_adopting_ = is_adopting_ && now - receive_delay_.get_delay() < adoption_end_;
+  is_adopting_ =
+      is_adopting_ && now - receive_delay_.get_delay() <
+                          adoption_end_ + (listing_filters_.empty() ? 0ns : kMaxListingTime);
   if (ledger_.is_run_open() && !is_adopting_) {
     const auto get_update_time = [&] {
       return std::max(is_progress_stale_ ? now : clock_.get_next_firing_time(),
@@ -349,7 +359,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   scheduler_.get_filters().get_model().add_readout_load(bottleneck_.get_readout_utilization(),
                                                         ledger_.source_count, interval);
   // An excluded filter that is the first to report is not the last one left.
-  if (!is_adopting_) quality_.update_exclusions(scheduler_.get_fresh_event(), now);
+  if (!is_adopting_) quality_.update_exclusions(scheduler_.find_assignment_start(now), now);
   if (!is_adopting_) pools_.send_layouts(scheduler_.get_filters());
   quality_.send_exclusions({replica_.get_head().epoch, ledger_.run, ledger_.position.sequence},
                            transport_);

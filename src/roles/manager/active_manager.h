@@ -105,6 +105,7 @@ class ActiveManager {
   bool is_adopting_ = true;  // It assigns nothing yet.
   Time adoption_end_;
   size_t reporting_filter_count_ = 0;
+  std::set<uint16_t> listing_filters_;  // Their first report has begun, and has not ended.
   ReceiveDelay receive_delay_{start_time_};
   Time check_time_;
   Time listening_time_;  // Since when every check has been on time.

@@ -152,6 +152,22 @@ TEST_F(TransferTest, read_audit_and_transfer_single_outcomes_that_are_seconds_ou
   EXPECT_THAT(create_report(directory_, options)["audit"]["errors"], IsEmpty());
 }
 
+TEST_F(TransferTest, write_flagged_event_with_paths_to_their_streams_too) {
+  RecordedBatch& batch = run_.batches.front();
+  KeptEvent& kept = run_.find_outcome(batch).kept[0];
+  kept.flags = batch.events[0].flags = kEventSelectionError;
+  kept.paths = batch.events[0].paths = 1;
+  run_.write_files(directory_);
+  ASSERT_TRUE(transfer_run());
+  for (const fs::path& path : {directory_, destination_}) {
+    for (const char* stream : {"physics", "errors"}) {
+      const auto reader = RunReader(path, 1).open_events({}, stream);
+      EXPECT_THAT(read_event_numbers(*reader), testing::Contains(batch.events[0].event));
+    }
+  }
+  EXPECT_THAT(audit_destination(), IsEmpty());
+}
+
 TEST_F(TransferTest, read_renamed_file_alone) {
   ASSERT_TRUE(transfer_run());
   fs::rename(get_file(2, "physics"), root_ / "file");

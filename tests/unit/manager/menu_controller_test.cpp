@@ -481,7 +481,7 @@ TEST(ConditionsRecorder, report_versions_that_differ_across_a_failover) {
   const auto report_to_new_manager = [&](const std::string& version) {
     ledger = decode_checkpoint(encode(ledger)).value();
     ConditionsRecorder recorder(ledger);
-    recorder.add_conditions(std::array{ReportedConditions{0, version}}, 0);
+    recorder.add_conditions(std::array{ReportedConditions{0, version}});
     LedgerEntry entry;
     recorder.collect_records(entry.records);
     ledger.apply_entry(entry, {});

@@ -93,6 +93,12 @@ TEST_F(AsynchronousSelectionTest, blame_the_current_event_of_a_thread_at_once) {
   EXPECT_EQ(select_with_fault("own_crash"), 1);
 }
 
+TEST_F(AsynchronousSelectionTest, run_no_exit_handler_beside_other_events) {
+  set_parameter("threads", 8);
+  select_with_fault("exit");
+  EXPECT_FALSE(exists(directory_ / "log.exit"));
+}
+
 TEST_F(AsynchronousSelectionTest, find_the_event_that_hangs_the_device) {
   config_.selection.timeout = 2s;
   set_parameter("max_batch", 10);

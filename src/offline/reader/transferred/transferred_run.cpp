@@ -7,6 +7,7 @@
 #include "offline/reader/events/raw_fragment_reader.h"
 #include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/reader/transferred/luminosity_block_files.h"
+#include "offline/reader/transferred/raw_file_reader.h"
 #include "offline/reader/transferred/stream_merger.h"
 
 namespace talvik {
@@ -88,6 +89,8 @@ class TransferredRun final : public RunReader::State,
   }
 
   std::unique_ptr<RawFragmentReader> open_raw_fragments() const override {
+    const std::optional<RunDirectory> directory = find_run_directory(path_, info.run);
+    if (directory && !directory->read_block_count()) return open_raw_files(*directory);
     const fs::path records = get_transferred_records(path_, info.run);
     return create_raw_fragment_reader(
         list_distinct_raw_batches(Ledger(open_data_directory(records)), info.run),

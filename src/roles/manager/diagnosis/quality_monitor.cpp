@@ -106,6 +106,10 @@ void QualityMonitor::update_exclusions(EventNumber next_event, Time now) {
   if (working_count == 0) return clear_suspects();
   for (auto entry = suspects_.begin(); entry != suspects_.end();) {
     auto& [filter, suspect] = *entry;
+    if (next_event < suspect.first_event) {  // Only a backlog is left.
+      suspect.first_event = next_event;
+      control_event_ = 0;
+    }
     const bool was_excluded = suspect.is_excluded();
     // Suspensions, which have no evidence yet, take about half of the farm at most.
     const bool may_exclude =

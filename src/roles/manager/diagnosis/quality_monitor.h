@@ -21,7 +21,7 @@ class QualityMonitor {
   explicit QualityMonitor(FilterTable& filters) : filters_(filters) {}
 
   void handle_commit(const LedgerEntry& entry);
-  /// Call periodically. The events from `next_event` on have not been assigned.
+  /// Call periodically. The next assignments start at `next_event`.
   void update_exclusions(EventNumber next_event, Time now);
   /// `filter` has reported `exclusion`. If `ledger` has a later undrain, that is stale, and
   /// `send_exclusions` revokes it.

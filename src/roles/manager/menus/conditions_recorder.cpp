@@ -7,27 +7,25 @@
 
 namespace talvik {
 
-void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> reported,
-                                        uint16_t filter) {
+void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> reported) {
   if (std::exchange(run_, ledger_.run) != ledger_.run) known_.clear();
-  for (const ReportedConditions& conditions : reported) {
+  for (const auto& [block, version, filter] : reported) {
+    std::pair conditions(block, version);
     if (known_.contains(conditions)) continue;
-    const uint32_t block = conditions.luminosity_block;
-    const auto version_count =
-        std::ranges::count(known_, block, &ReportedConditions::luminosity_block);
+    const auto version_count = std::ranges::count(known_, block, &decltype(conditions)::first);
     if (version_count >= kMaxVersionsPerBlock) continue;
     if (version_count > 0) {
       spdlog::warn(R"(filter:{} has loaded other conditions, "{}", for luminosity block {})",
-                   filter, conditions.version, block);
+                   filter, version, block);
     }
-    known_.insert(conditions);
-    uncollected_.push_back({run_, block, filter, conditions.version});
+    known_.insert(std::move(conditions));
+    uncollected_.push_back({run_, block, filter, version});
   }
 }
 
 void ConditionsRecorder::collect_records(std::vector<LedgerRecord>& records) {
   const uint32_t first_open_block = ledger_.luminosity.luminosity_block;
-  known_.erase(known_.begin(), known_.lower_bound({first_open_block}));
+  known_.erase(known_.begin(), known_.lower_bound({first_open_block, {}}));
   for (ConditionsRecord& record : std::exchange(uncollected_, {})) {
     if (record.run == ledger_.run && ledger_.is_run_open() &&
         record.luminosity_block >= first_open_block) {

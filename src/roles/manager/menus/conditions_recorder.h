@@ -17,8 +17,8 @@ class ConditionsRecorder {
   /// `ledger` must outlive it.
   explicit ConditionsRecorder(const LedgerState& ledger) : ledger_(ledger) {}
 
-  /// Call it for each report of `filter` that gives an event of the open run its outcome.
-  void add_conditions(std::span<const ReportedConditions> reported, uint16_t filter);
+  /// Call it for each report that gives an event of the open run its outcome.
+  void add_conditions(std::span<const ReportedConditions> reported);
   /// Adds the records of the new versions. They must not follow the outcomes of those reports.
   void collect_records(std::vector<LedgerRecord>& records);
   /// Describes the latest block that has several versions in the ledger, until the next block is
@@ -28,7 +28,8 @@ class ConditionsRecorder {
  private:
   const LedgerState& ledger_;
   RunNumber run_ = 0;
-  std::set<ReportedConditions> known_;  // Of the blocks of `run_` that are not committed.
+  // The versions of the blocks of `run_` that are not committed.
+  std::set<std::pair<uint32_t, std::string>> known_;
   std::vector<ConditionsRecord> uncollected_;
 };
 

@@ -41,10 +41,25 @@ void RunClock::handle_records(TriggerRecords records, EventNumber decided_below,
 }
 
 void RunClock::set_record_owner(uint64_t incarnation) {
-  if (std::exchange(record_owner_, incarnation) == incarnation) return;
-  triggers_ = {};
+  if (record_owner_ == incarnation) return;
+  previous_owner_ = std::exchange(record_owner_, incarnation);
+  previous_triggers_ = std::exchange(triggers_, {});
   fired_end_ = 0;
   last_stamp_.reset();
+}
+
+bool RunClock::are_records_unchanged(uint64_t incarnation, EventInterval events) const {
+  if (incarnation != previous_owner_) return false;
+  for (EventNumber event = events.first; event < events.end; ++event) {
+    const std::optional<Duration> time = triggers_.find_time(event);
+    if (!time || time != previous_triggers_.find_time(event) ||
+        triggers_.find_span(event)->luminosity_block !=
+            previous_triggers_.find_span(event)->luminosity_block) {
+      return false;
+    }
+  }
+  const EventRange range{events.first, static_cast<uint32_t>(events.count_events())};
+  return triggers_.get_types(range) == previous_triggers_.get_types(range);
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {

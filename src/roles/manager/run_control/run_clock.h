@@ -22,7 +22,13 @@ class RunClock {
   /// Drops the records of any other trigger process, and ignores them from now on. `incarnation`
   /// may have lost them, and put their events in another luminosity block.
   void set_record_owner(uint64_t incarnation);
-  void release_below(EventNumber event) { triggers_.release_below(event); }
+  /// True if the trigger process `incarnation` was the previous owner, and had given each of
+  /// `events` the stamp, type and luminosity block that it has now.
+  bool are_records_unchanged(uint64_t incarnation, EventInterval events) const;
+  void release_below(EventNumber event) {
+    triggers_.release_below(event);
+    previous_triggers_.release_below(event);
+  }
   void release_overtaking_events(const ReleaseState& released) {
     triggers_.release_overtaking_events(released);
   }
@@ -62,6 +68,8 @@ class RunClock {
   RunTimeBound lower_bound_;
   uint64_t record_owner_ = 0;
   TriggerWindow triggers_;
+  uint64_t previous_owner_ = 0;
+  TriggerWindow previous_triggers_;
   EventNumber fired_end_ = 0;
   std::optional<Duration> last_stamp_;
   EventNumber oldest_event_ = 0;

@@ -12,18 +12,12 @@ void KeptVerdicts::add_verdict(const ProgressReport& report, EventNumber event,
                                const KeptVerdict& kept) {
   const auto [element, is_new] = verdicts_.try_emplace(event);
   if (!is_new && is_valid(event, element->second)) return;
-  const bool is_same_trigger = report.trigger_incarnation == ledger_.reservation.incarnation;
-  element->second = {kept.fired_paths,
-                     kept.products_checksum,
-                     report.masked_sources,
-                     report.menu_id,
-                     report.trigger_incarnation,
-                     is_same_trigger ? clock_.get_triggers().find_time(event) : std::nullopt};
+  element->second = {kept, report.masked_sources, report.menu_id, report.trigger_incarnation};
 }
 
 bool KeptVerdicts::contradicts_paths(EventNumber event, const PathList& fired_paths) const {
   const auto element = verdicts_.find(event);
-  return element != verdicts_.end() && element->second.fired_paths != fired_paths &&
+  return element != verdicts_.end() && element->second.kept.fired_paths != fired_paths &&
          is_valid(event, element->second);
 }
 
@@ -32,7 +26,7 @@ EventNumber KeptVerdicts::find_block_end(EventInterval events) const {
   for (auto element = verdicts_.lower_bound(events.first);
        element != verdicts_.end() && element->first < events.end; ++element) {
     if (byte_count > kMaxPathBytes) return element->first;
-    byte_count += PathView(element->second.fired_paths).size_bytes();
+    byte_count += PathView(element->second.kept.fired_paths).size_bytes();
   }
   return events.end;
 }
@@ -42,9 +36,7 @@ std::vector<KeptVerdict> KeptVerdicts::list_verdicts(EventRange events) const {
   for (auto element = verdicts_.lower_bound(events.first);
        element != verdicts_.end() && element->first < events.get_end(); ++element) {
     const auto& [event, verdict] = *element;
-    if (!is_valid(event, verdict)) continue;
-    verdicts.push_back({static_cast<uint16_t>(event - events.first), verdict.fired_paths,
-                        verdict.products_checksum});
+    if (is_valid(event, verdict)) verdicts.emplace_back(verdict.kept).index = event - events.first;
   }
   return verdicts;
 }
@@ -66,7 +58,8 @@ bool KeptVerdicts::is_valid(EventNumber event, const Verdict& verdict) const {
   // A generator that has lost its record may give the number to a trigger with another stamp.
   const std::optional<Duration> time = clock_.get_triggers().find_time(event);
   const bool is_same_event = verdict.trigger_incarnation == ledger_.reservation.incarnation ||
-                             !time || time == verdict.trigger_time;
+                             !time || verdict.kept.trigger_time < 0ns ||
+                             time == verdict.kept.trigger_time;
   return is_same_event && menus_.has_menu({event, event + 1}, verdict.menu_id) &&
          verdict.masked_sources == ledger_.get_masked_sources(event);
 }

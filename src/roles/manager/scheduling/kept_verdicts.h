@@ -30,12 +30,10 @@ class KeptVerdicts {
 
  private:
   struct Verdict {
-    PathList fired_paths;
-    uint32_t products_checksum = 0;
+    KeptVerdict kept;
     std::vector<SourceId> masked_sources;
     uint64_t menu_id = 0;
     uint64_t trigger_incarnation = 0;
-    std::optional<Duration> trigger_time;  // Identifies the event across restarts of the trigger.
   };
 
   bool is_valid(EventNumber event, const Verdict& verdict) const;

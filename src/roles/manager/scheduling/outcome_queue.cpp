@@ -96,19 +96,32 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
                               std::back_inserter(record.masked_sources));
   std::vector<RejectedRange> ranges;
   ranges.reserve(std::min(group.outcomes.size(), max_bytes / kMaxPackedRangeBytes + 1));
+  const uint64_t incarnation = ledger_.reservation.incarnation;
   EventNumber current_end = 0;  // The next outcomes below it are known to be current.
   auto outcome = group.outcomes.begin();
   for (; outcome != group.outcomes.end() && has_room(max_bytes); ++outcome) {
     const RejectedRange range = outcome->get_range();
     const EventInterval events = range.events;
     if (events.end > current_end) {
-      if (!is_current(events, group.trigger_incarnation, group.masked_sources, group.menu_id)) {
+      // A kept event keeps its verdict if the trigger restarts, so a second draw for the rejected
+      // ones would raise the rate of a random path.
+      const bool is_of_earlier_trigger = group.trigger_incarnation != incarnation;
+      if (is_of_earlier_trigger && events.end > clock_.get_fired_end() &&
+          events.end <= ledger_.reservation.issued_end) {
+        break;  // The new process has yet to send their records.
+      }
+      const bool is_unchanged = is_of_earlier_trigger &&
+                                events.end <= ledger_.reservation.issued_end &&
+                                clock_.are_records_unchanged(group.trigger_incarnation, events);
+      if (!is_current(events, is_unchanged ? incarnation : group.trigger_incarnation,
+                      group.masked_sources, group.menu_id)) {
         refused_events_.push_back(events);
         group.details.erase(group.details.begin(), group.details.lower_bound(events.end));
         continue;
       }
-      current_end =
-          std::min(ledger_.find_mask_boundary(events.first), menus_.find_boundary(events.first));
+      current_end = is_of_earlier_trigger ? 0
+                                          : std::min(ledger_.find_mask_boundary(events.first),
+                                                     menus_.find_boundary(events.first));
     }
     if (events.end > durable_end) break;
     // Verdicts arrive out of order, so the longer they wait, the fewer ranges they need.

@@ -17,9 +17,10 @@ namespace talvik {
 class OutcomeQueue {
  public:
   /// The references must outlive the queue. `timer` gets each event that an entry takes.
-  OutcomeQueue(const LedgerState& ledger, EventTable& events, MenuSchedule& menus,
-               EventTimer& timer, Duration failover_timeout)
+  OutcomeQueue(const LedgerState& ledger, const RunClock& clock, EventTable& events,
+               MenuSchedule& menus, EventTimer& timer, Duration failover_timeout)
       : ledger_(ledger),
+        clock_(clock),
         events_(events),
         menus_(menus),
         timer_(timer),
@@ -88,6 +89,7 @@ class OutcomeQueue {
   void count_collected(EventInterval events, Time report_time);
 
   const LedgerState& ledger_;
+  const RunClock& clock_;
   EventTable& events_;
   MenuSchedule& menus_;
   EventTimer& timer_;

@@ -30,7 +30,7 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
       attempts_(events_, filters_),
       menus_(ledger, clock, transport, epoch),
       conditions_(ledger),
-      outcomes_(ledger, events_, menus_, timer_, config.failover_timeout),
+      outcomes_(ledger, clock, events_, menus_, timer_, config.failover_timeout),
       next_event_(ledger.decided_below),
       last_attempt_(epoch << kAttemptCounterBits) {
   for (const uint16_t filter : ledger.draining_filters) {
@@ -106,7 +106,7 @@ void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report,
     outcomes_.add_rejected(report, progress, rejected, owner.filter,
                            count_assignments(event.assignment_count, owner), now);
     hedge_budget_.add_outcomes(1, is_hedge);
-    conditions_.add_conditions(std::exchange(conditions, {}), owner.filter);
+    conditions_.add_conditions(std::exchange(conditions, {}));
   }
 }
 
@@ -150,7 +150,7 @@ void Scheduler::add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedg
     wins_.add_candidate(filter, report.attempt, events.first + kept.index);
   }
   hedge_budget_.add_outcomes(outcome.kept.size(), is_hedge);
-  conditions_.add_conditions(report.conditions, owner.filter);
+  conditions_.add_conditions(report.conditions);
   outcomes_.add_stored(std::move(report), now);
 }
 
@@ -165,6 +165,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
     Attempt* attempt = attempts_.find_attempt(filter, progress.attempt);
     if (attempt != nullptr && attempt->events != progress.events) continue;
     admission_.add_verdicts(progress.rejected.size() + progress.storing.size());
+    if (attempt != nullptr) wins_.confirm_wins(filter, attempt->start_time);
     add_kept_verdicts(report, progress);
     add_outcomes(filter, report, progress, attempt != nullptr && attempt->is_hedge, now);
     if (progress.build) add_build(filter, attempt, *progress.build, progress.events.count, now);
@@ -257,6 +258,12 @@ void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now
 BacklogPolicy::Load Scheduler::get_backlog_load() const {
   return {attempts_.get_backlog_count(), filters_.get_total_load().count_events(),
           filters_.get_usable_slot_count()};
+}
+
+EventNumber Scheduler::find_assignment_start(Time now) const {
+  const std::optional<Duration> run_time = clock_.get_upper_bound(now);
+  const bool is_firing = run_time && clock_.get_last_stamp() > *run_time - config_.latency_limit;
+  return is_firing || fresh_event_ < clock_.get_fired_end() ? fresh_event_ : next_event_;
 }
 
 uint64_t Scheduler::count_draining_events(Time now) const {

@@ -65,6 +65,9 @@ class Scheduler {
   const ConditionsRecorder& get_conditions() const { return conditions_; }
   /// Each lower event that has not been assigned is in the backlog.
   EventNumber get_fresh_event() const { return fresh_event_; }
+  /// Returns the event from which most of the next assignments are: the backlog's first if no
+  /// trigger fires, and otherwise get_fresh_event().
+  EventNumber find_assignment_start(Time now) const;
   /// See ClusterStatus::draining_event_count.
   uint64_t count_draining_events(Time now) const;
   uint64_t get_hedge_count() const { return hedge_count_; }

@@ -1,7 +1,6 @@
 #include "roles/manager/scheduling/win_notifier.h"
 
 #include "ledger/selection_version.h"
-#include "wire/histogram_messages.h"
 
 namespace talvik {
 
@@ -51,6 +50,22 @@ void WinNotifier::send_committed_candidates(uint16_t builder) {
   }
   candidates.erase(first_win, candidates.end());
   transport_.send({Role::kFilter, builder}, message);
+  builders_[builder].unconfirmed_wins.emplace_back(builders_[builder].send_time,
+                                                   std::move(message));
+}
+
+void WinNotifier::confirm_wins(uint16_t builder, Time time) {
+  if (builder >= builders_.size()) return;
+  auto& wins = builders_[builder].unconfirmed_wins;
+  while (!wins.empty() && wins.front().first < time) wins.pop_front();
+}
+
+// A builder counts each win once.
+void WinNotifier::repeat_wins(uint16_t builder, Time now) {
+  if (builder >= builders_.size()) return;
+  for (const auto& [time, message] : builders_[builder].unconfirmed_wins)
+    transport_.send({Role::kFilter, builder}, message);
+  send_wins(builder, now);
 }
 
 }  // namespace talvik

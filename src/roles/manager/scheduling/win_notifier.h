@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "ledger/ledger_state.h"
 #include "wire/filter_messages.h"
+#include "wire/histogram_messages.h"
 
 namespace talvik {
 
@@ -29,11 +32,16 @@ class WinNotifier {
     builders_[builder].send_time = now;
     send_committed_candidates(builder);
   }
+  /// `builder` has received each message that was sent to it before `time`.
+  void confirm_wins(uint16_t builder, Time time);
+  /// For a new connection: sends the unconfirmed wins again, and the new ones.
+  void repeat_wins(uint16_t builder, Time now);
 
  private:
   struct Builder {
     std::vector<std::pair<AttemptId, EventNumber>> candidates;
     Time send_time;
+    std::deque<std::pair<Time, WinningEvents>> unconfirmed_wins;
   };
 
   void send_committed_candidates(uint16_t builder);
