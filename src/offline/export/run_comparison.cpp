@@ -5,6 +5,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "ledger/uniform_paths.h"
 #include "offline/export/playback_sample.h"
 #include "offline/reader/histograms/histogram_query.h"
 #include "offline/reader/luminosity/luminosity_block_quality.h"
@@ -44,12 +45,15 @@ double count_selected_events(const LuminosityBlockEntry& block) {
          static_cast<double>(block.end_event - block.first_event);
 }
 
-/// Returns NaN if an earlier release has recorded only the sum for `event` and other ones.
+/// Gives the mean size of a batch whose events all have the same paths. Returns NaN if an earlier
+/// release has recorded only the sum for events with different paths.
 double get_stored_size(const BlockOutcome& outcome, const KeptEvent& event, size_t source_count) {
   if (event.is_reduced()) return event.record_size;
   if (event.whole_size > 0) return event.whole_size;
-  if (outcome.event_count > 1) return std::numeric_limits<double>::quiet_NaN();
-  return static_cast<double>(outcome.payload_bytes + source_count * sizeof(FragmentHeader));
+  if (outcome.kept.size() < outcome.event_count || !has_uniform_paths(outcome.kept))
+    return std::numeric_limits<double>::quiet_NaN();
+  return static_cast<double>(outcome.payload_bytes) / outcome.event_count +
+         static_cast<double>(source_count * sizeof(FragmentHeader));
 }
 
 /// `weights` has the luminosity blocks that count, by their end event.

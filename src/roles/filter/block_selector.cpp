@@ -5,6 +5,7 @@
 
 #include "base/assert.h"
 #include "base/checksum.h"
+#include "ledger/uniform_paths.h"
 
 namespace talvik {
 namespace {
@@ -453,6 +454,7 @@ void BlockSelector::write_batches(Block& block, Time now) {
     std::vector<ReportedConditions> conditions;
     size_t output_bytes = 0;
     uint64_t batch_bytes = 0;
+    bool has_products = false;
     for (; event != events.end() && get_group(*event) == group; ++event) {
       const uint32_t index = event->index - first_index;
       batch_bytes += event->size_bytes;
@@ -462,6 +464,7 @@ void BlockSelector::write_batches(Block& block, Time now) {
         break;
       }
       outcome.payload_bytes += block.payload_sizes[event->index];
+      has_products |= !event->verdict.products.empty();
       fired_paths.push_back(event->verdict.fired_paths);
       slot_times.push_back(event->times);
       add_conditions(conditions, attempt.assignment, event->verdict,
@@ -480,6 +483,10 @@ void BlockSelector::write_batches(Block& block, Time now) {
       outcome.kept.emplace_back(*event).index = index;
       if (event->owner != owner) outcome.kept.back().filter = event->owner->filter;
       outcome.event_count = index + 1;
+    }
+    // The ledger's size limits the rate.
+    if (!has_products && has_uniform_paths(outcome.kept)) {
+      for (KeptEvent& kept : outcome.kept) kept.whole_size = 0;
     }
     // Selected events lack only masked sources, as the first one does.
     outcome.missing =
