@@ -64,6 +64,13 @@ def test_full_buffers_return_to_fresh_events_without_further_dead_time():
     assert compute_late_fraction(report, 6) < 0.002, report["late_by_second"]
 
 
+@pytest.mark.parametrize("action", ["pause", "partition"])
+def test_silence_of_a_large_idle_farm_costs_no_dead_time(action):
+    settings = ["cluster.filters=200", "selection.extra_time=0ms", "fragments.mean_size=2500B"]
+    report = simulate_faults(1500, 10, settings, (action, "filter", 2, 6))
+    assert (report["dead_time_fraction"], report["incomplete"]) == (0, 0)
+
+
 def test_drain_continues_after_a_failover():
     report = simulate_faults(1100, 12, SLOW_SELECTION, ("pause", "filter", 1.5, 1.5),
                              ("kill", "manager:leader", 4.3, 1))

@@ -53,7 +53,8 @@ void BottleneckMonitor::update_bottleneck(Time now) {
   const uint64_t decided_count = total_statistics_.stages[Stage::kCommit].event_count;
   take_measurements(now - std::exchange(measurement_time_, now), now);
   bottleneck_ = find_cause(now);
-  const bool is_stalled = total_statistics_.stages[Stage::kCommit].event_count == decided_count;
+  const bool is_stalled = ledger_.is_run_open() &&
+                          total_statistics_.stages[Stage::kCommit].event_count == decided_count;
   const bool has_failure = inputs_.replica.get_write_age(now) > kLogStallTime ||
                            2 * filters_.silent.count >= filters_.usable_count;
   if ((is_stalled && has_failure) || inputs_.storage.is_absent())

@@ -7,6 +7,8 @@ namespace {
 
 // A filter without work keeps reporting the response times of its last block.
 constexpr Duration kActivityLifetime = 1s;
+// The filters that are not marked as silent have failed too if none has reported for this long.
+constexpr Duration kFarmSilenceTime = 500ms;
 // Each filter may report hundreds of late sources.
 constexpr size_t kMaxLagVoterCount = 32;
 
@@ -56,6 +58,7 @@ FilterSummary FilterSurveyor::survey_filters(const FilterTable& filters, size_t 
                                              Time now) {
   FilterSummary survey;
   std::vector<const FilterStatus*> active_statuses;
+  Time last_report_time;
   activities_.resize(filters.get_size());
   for (size_t index = 0; index < filters.get_size(); ++index) {
     const FilterState& filter = filters.get_filter(index);
@@ -69,6 +72,8 @@ FilterSummary FilterSurveyor::survey_filters(const FilterTable& filters, size_t 
       survey.silent.add_filter(index);
       continue;
     }
+    last_report_time =
+        std::max({last_report_time, filter.status_time.value_or(Time{}), filter.report_send_time});
     const FilterStatus& status = filter.status;
     if (status.is_selection_stalled) {
       survey.stalled.add_filter(index);
@@ -87,6 +92,9 @@ FilterSummary FilterSurveyor::survey_filters(const FilterTable& filters, size_t 
       std::max<size_t>(survey.usable_count - survey.silent.count - survey.stalled.count, 1));
   survey.thread_utilization /= working_count;
   survey.link_utilization /= working_count;
+  // Only a filter that gets a block is marked, and most filters of a large farm get none.
+  if (survey.silent.count > 1 && now - last_report_time > kFarmSilenceTime)
+    survey.silent.count = survey.usable_count - survey.stalled.count;
   return survey;
 }
 
