@@ -20,10 +20,13 @@ their own loose limits, once each on a loaded host, although path tests and TCP 
 | Slow dropping link, half | 95.2, 95.8 | **0.95**, 0 | **2.6**, 1.8 | **715**, 0 | **`build`**, `readout:0` |
 | Slow dropping link, tenth | 92.9, 95.0 | **0.62**, 0 | 1.2, 0.9 | **297**, 0 | **`build`**, `readout:0` |
 | Processor, half | **79.7**, 95.7 | 0, 0 | 1.4, 1.1 | 0, 0 | `readout:0` |
-| Processor, tenth | **78.5**, 88.8 | 0, 0 | 1.0, 1.0 | 0, 0 | `readout:0` |
+| Processor, tenth | **78.5**, 87.9 | 0, 0 | 1.0, 1.0 | 0, 0 | `readout:0` |
 
 No cell has an incomplete event, a source that is down, or a failover. Before, the slow deep link at a tenth also needed 2 s to recover; now all cells do so within 1 s.
 At a tenth the buffers take 20 s to drain, so the goal for the oldest event says little there. The ten cells take 5 CPU-minutes and 2.2 GB.
+
+On real processes, with 1,500 filters on six cores of a heavily loaded host, once each: the dropping link carried 81% in events before, and 94% afterwards. Path tests fell from 8% of its bytes to none, and TCP
+from 21% to 0.1%. The oldest event of the second reproduction waited 7.2 and 7.1 s. The starved readout was no bottleneck on that host, before or afterwards.
 
 ## Where the bound is
 
@@ -41,10 +44,10 @@ At a tenth the buffers take 20 s to drain, so the goal for the oldest event says
 | Responses waited in TCP's backoff | They are repeated as datagrams | [tcp-backoff-holds-oldest-event](bugs/tcp-backoff-holds-oldest-event.md) |
 | A loss waited 750 ms for a probe, and was hedged meanwhile | Each request has a probe, and hedges allow for the queue | [start-of-readout-overload-causes-hedges](bugs/start-of-readout-overload-causes-hedges.md) |
 | It counts events, and a processor pays for requests | Blocks grow while a readout is saturated | [saturated-readout-gets-small-blocks](bugs/saturated-readout-gets-small-blocks.md) |
+| A saturated readout fell silent, and all filters probed it | It queues requests, and keeps reporting | [saturated-readout-is-probed-by-all-filters](bugs/saturated-readout-is-probed-by-all-filters.md) |
 
 ## What remains
 
 - Behind a short queue, 60% of the readout's packets are dropped. Its connections to the manager and the trigger share that queue, and the simulator does not model their timeout of 150 ms.
-- If the manager hears nothing of a readout for 1 s, all filters probe it, 2,000 times a second together. With 0.15% of a core a readout answers 95 messages a second,
-  so one such round stops it for 16 s. At production's tenth, which is 1.5% of a core, its reports stay in time.
+- If the manager hears nothing of a readout for 1 s, as at the start of a deep queue, all filters still probe it, 2,000 times a second together. That is outside the window.
 - The processor's cells charge all of a byte's cost to its sending. If half is charged to making the fragment, filling the buffer takes 10 s of the 20, which no scheduler can avoid with a real front end.

@@ -1,6 +1,6 @@
 # A saturated readout keeps getting small blocks
 
-- **Found by** a tester (model), limits part. Scripts: `limits/cpu_bound_readout_collapses_to_minimum_blocks`, `limits/starved_readout_serves_probes_instead_of_requests`.
+- **Found by** a tester (model), limits part. Script: `limits/cpu_bound_readout_collapses_to_minimum_blocks`.
 - **Showed as** a quarter of the possible rate with b35095bc, and 80% with slot pools.
 - **Cause.** A filter waits for a late source before its transfer begins, so the manager measured no queue. The readout's late reports also made its source look late, which limits a block to 64 events.
 

@@ -165,8 +165,8 @@ void DatagramSocket::handle_events(uint32_t events) {
 size_t DatagramSocket::receive_batch() {
   const size_t count =
       std::max(recvmmsg(socket_.get(), received_.messages.data(), kBatchSize, 0, nullptr), 0);
-  const Time now = get_monotonic_time();
   for (size_t index = 0; index < count; ++index) {
+    const Time now = get_monotonic_time();
     mmsghdr& message = received_.messages[index];
     const size_t segment_size = get_segment_size(message);
     message.msg_hdr.msg_controllen = sizeof(Control);

@@ -199,6 +199,20 @@ TEST_P(OutageRace, OverloadUsesNoExtension) {
   finish_test();
 }
 
+TEST_P(OutageRace, ReadoutRestartsInOverloadUseNoExtension) {
+  prepare_cluster({"trigger.rate=400Hz"});
+  simulator.run_for(10s);
+  const uint64_t backlog_count = count_undecided();
+  for (int round = 0; round < 4; ++round) {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kReadout) restart_node(node, StopMode::kKill);
+    }
+    simulator.run_for(5s);
+  }
+  EXPECT_LT(count_undecided(), backlog_count + kRate / 2);
+  finish_test();
+}
+
 TEST_P(OutageRace, OverloadAfterOutageRaisesBusyAsEarly) {
   prepare_cluster();
   begin_outage(Role::kFilter);

@@ -20,12 +20,13 @@ BufferExtension::BufferExtension(const ReadoutSettings& settings, MutableByteVie
       memory_(memory),
       pool_(pool),
       allocator_(layout_.get_extension_size() > 0 ? allocator : nullptr),
+      state_(*reinterpret_cast<State*>(layout_.get_extension_state(memory).data())),
       allocated_size_(layout_.get_chunk_count() * layout_.get_chunk_size()) {
   pool.set_reserve_offset(capacity_bytes_);
 }
 
 void BufferExtension::handle_release(const FragmentBuffer& buffer) {
-  usual_count_ = count_events(allowance_, buffer.get_held_count());
+  state_.usual_count = count_events(state_.allowance, buffer.get_held_count());
 }
 
 Time BufferExtension::advance(FragmentBuffer& buffer, bool is_outage, Time now) {
@@ -41,14 +42,16 @@ void BufferExtension::update_allowance(FragmentBuffer& buffer, bool is_outage) {
   const uint64_t mean_size =
       std::max(pool_.get_held_bytes() / std::max<uint64_t>(held_count, 1), sizeof(FragmentHeader));
   const uint64_t base_count = std::min(max_held_events_, capacity_bytes_ / mean_size);
-  allowance_ = std::min(allowance_, count_events(base_count / kMinUsualDivisor, held_count));
+  state_.allowance =
+      std::min(state_.allowance, count_events(base_count / kMinUsualDivisor, held_count));
   if (is_outage) {
     const uint64_t arrived_count =
-        count_events(std::max(usual_count_, base_count / kMinUsualDivisor), held_count);
-    allowance_ = std::min(arrived_count, layout_.get_extension_size() / mean_size);
+        count_events(std::max(state_.usual_count, base_count / kMinUsualDivisor), held_count);
+    state_.allowance = std::min(arrived_count, layout_.get_extension_size() / mean_size);
   }
-  allowance_bytes_ = allowance_ * mean_size;
-  buffer.set_extended_count(allowance_ > 0 ? std::optional(base_count + allowance_) : std::nullopt);
+  allowance_bytes_ = state_.allowance * mean_size;
+  buffer.set_extended_count(state_.allowance > 0 ? std::optional(base_count + state_.allowance)
+                                                 : std::nullopt);
 }
 
 // Credit must never count on memory that is not allocated: other readouts may take it first.

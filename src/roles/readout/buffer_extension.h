@@ -24,6 +24,12 @@ class BufferExtension {
   Time advance(FragmentBuffer& buffer, bool is_outage, Time now);
 
  private:
+  /// It is in the buffer's memory, so that it survives a restart as the fragments do.
+  struct State {
+    uint64_t allowance = 0;
+    uint64_t usual_count = 0;  // The other fragments, after the last release before an outage.
+  };
+
   void update_allowance(FragmentBuffer& buffer, bool is_outage);
   Time allocate_chunk(FragmentBuffer& buffer, Time now);
   Time release_chunks(Time now);
@@ -34,10 +40,9 @@ class BufferExtension {
   MutableByteView memory_;
   ChunkPool& pool_;
   PageAllocator* allocator_;
-  uint64_t allowance_ = UINT64_MAX;  // It covers what a previous process has left.
+  State& state_;
   uint64_t allowance_bytes_ = 0;
-  uint64_t usual_count_ = 0;  // The other fragments, after the last release before an outage.
-  size_t allocated_size_;     // No later byte of the extension is allocated.
+  size_t allocated_size_;  // No later byte of the extension is allocated.
   Time step_time_;
 };
 

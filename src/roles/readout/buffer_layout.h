@@ -58,6 +58,10 @@ class BufferLayout {
   Chunk create_backup_chunk(MutableByteView memory) const {
     return create_chunk(memory, get_chunk_count() + kSpillChunkCount - 1);
   }
+  /// The 16 bytes that BufferExtension keeps, near the end of the backup chunk's unused directory.
+  MutableByteView get_extension_state(MutableByteView memory) const {
+    return memory.subspan(get_size() - 32, 16);
+  }
   /// The directories of the chunks of the base and the extension that begin at `offset` or later.
   MutableByteView get_directories_from(MutableByteView memory, size_t offset) const;
 

@@ -137,7 +137,8 @@ Time Readout::advance(Time now) {
     is_status_due_ |= status_.resolved_below < status.fired_end &&
                       status.fired_end <= buffer_->get_resolved_below();
   }
-  const bool has_work = triggers_.get_first_event() >= firing_limit_ ||
+  const bool has_work = server_.has_queued_messages() ||
+                        triggers_.get_first_event() >= firing_limit_ ||
                         (deferred_query_ && !has_unresolved_triggers());
   const Time raw_time = save_raw_fragments(now);
   return std::min({transition_time, raw_time, extension_time, has_work ? now : kNever,

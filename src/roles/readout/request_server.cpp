@@ -7,6 +7,13 @@ namespace {
 
 constexpr size_t kMaxWaitingCount = 65536;
 constexpr size_t kMaxResponseSize = 16 << 20;
+// A readout reports only in Node::advance, and every filter probes one that is silent for a second.
+// So after this time without that call, further messages are queued.
+constexpr Duration kMaxTurnTime = 40ms;
+// No clock is read within that call, so it answers queued messages up to a number of events. Each
+// message counts as several.
+constexpr size_t kMaxTurnEventCount = 768;
+constexpr size_t kEventsPerMessage = 8;
 
 bool is_valid_request(const FragmentRequest& request) {
   uint32_t end = 0;
@@ -44,23 +51,47 @@ bool RequestServer::handle_message(const Frame& frame, Time now) {
       return false;
     }
     server->add_requested_end(message);
-    const Request request{frame.peer, frame.datagram.has_value(), std::move(message)};
-    if (frame.datagram || !server->defer_message(frame.peer, request))
-      server->handle_request(request, now);
+    admit_message({server, frame.peer, frame.datagram.has_value(), std::move(message)}, now);
     return true;
   };
   const auto accept_probe = [&](const PullProbe& probe) {
     RequestServer* server = find_server(probe.source_offset);
     if (server == nullptr) return false;
-    if (frame.datagram) {
-      server->handle_probe(frame.peer, probe, Delivery::kDatagram, now);
-    } else if (!server->defer_message(frame.peer, probe)) {
-      server->handle_probe(frame.peer, probe, Delivery::kCopy, now);
-    }
+    admit_message({server, frame.peer, frame.datagram.has_value(), probe}, now);
     return true;
   };
   return dispatch_message<FragmentRequest>(frame, accept_request) ||
          dispatch_message<PullProbe>(frame, accept_probe);
+}
+
+void RequestServer::admit_message(Message message, Time now) {
+  if (!turn_start_time_) turn_start_time_ = now;
+  if (queued_messages_.empty() && now - *turn_start_time_ <= kMaxTurnTime)
+    return message.server->answer_message(std::move(message), now);
+  queued_messages_.push_back(std::move(message));
+  if (queued_messages_.size() > kMaxWaitingCount) answer_first_queued_message(now);
+}
+
+// Returns the number of events that it counts as.
+size_t RequestServer::answer_first_queued_message(Time now) {
+  Message& message = queued_messages_.front();
+  const auto* request = std::get_if<FragmentRequest>(&message.body);
+  const size_t event_count = kEventsPerMessage + (request != nullptr ? request->events.count : 0);
+  message.server->answer_message(std::move(message), now);
+  queued_messages_.pop_front();
+  return event_count;
+}
+
+void RequestServer::answer_message(Message&& message, Time now) {
+  if (const auto* probe = std::get_if<PullProbe>(&message.body)) {
+    if (message.is_datagram || !defer_message(message.filter, *probe))
+      handle_probe(message.filter, *probe,
+                   message.is_datagram ? Delivery::kDatagram : Delivery::kCopy, now);
+    return;
+  }
+  const Request request{message.filter, message.is_datagram,
+                        std::get<FragmentRequest>(std::move(message.body))};
+  if (request.is_datagram || !defer_message(request.filter, request)) handle_request(request, now);
 }
 
 void RequestServer::add_requested_end(const FragmentRequest& request) {
@@ -100,10 +131,14 @@ void RequestServer::answer_deferred_messages(Time now) {
     }
   }
   std::erase_if(deferred_messages_, [](const auto& entry) { return entry.second.empty(); });
+  turn_start_time_.reset();
+  for (size_t count = 0; count < kMaxTurnEventCount && !queued_messages_.empty();)
+    count += answer_first_queued_message(now);
 }
 
 void RequestServer::handle_disconnect(NodeId peer) {
   deferred_messages_.erase(peer);
+  std::erase_if(queued_messages_, [&](const Message& message) { return message.filter == peer; });
   std::erase_if(waiting_requests_, [&](const auto& entry) { return entry.second.filter == peer; });
 }
 

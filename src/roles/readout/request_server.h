@@ -10,7 +10,7 @@
 namespace talvik {
 
 /// Answers the filters' requests for fragments. Its only state is the requests that wait for a
-/// pending event or for a congested connection: the filter finds and repairs every loss.
+/// pending event, a congested connection or the processor: the filter finds and repairs every loss.
 class RequestServer {
  public:
   /// The references must outlive the server. `previous` serves the preceding source of the same
@@ -28,8 +28,11 @@ class RequestServer {
   /// Answers the waiting requests that are ready. Call it after the store has changed.
   void answer_waiting_requests();
   bool has_waiting_requests() const { return !waiting_requests_.empty(); }
-  /// Answers what has waited for a connection that is no longer congested.
+  /// Answers what has waited for a connection that is no longer congested, and some of what has
+  /// waited for the processor. Call it once in each Node::advance.
   void answer_deferred_messages(Time now);
+  /// True if messages wait only for the next answer_deferred_messages.
+  bool has_queued_messages() const { return !queued_messages_.empty(); }
   /// No filter has requested this or a later event of `run`.
   EventNumber get_requested_end(RunNumber run) const {
     return requested_end_.first == run ? requested_end_.second : 0;
@@ -43,6 +46,16 @@ class RequestServer {
     bool has_waited = false;  // For a pending event.
   };
 
+  struct Message {
+    RequestServer* server;
+    NodeId filter;
+    bool is_datagram;
+    std::variant<FragmentRequest, PullProbe> body;
+  };
+
+  void admit_message(Message message, Time now);
+  size_t answer_first_queued_message(Time now);
+  void answer_message(Message&& message, Time now);
   RequestServer* find_server(uint16_t source_offset);
   void add_requested_end(const FragmentRequest& request);
   bool check_early_request(const FragmentRequest& request, Time now);
@@ -65,6 +78,9 @@ class RequestServer {
   std::multimap<std::pair<RunNumber, EventNumber>, Request> waiting_requests_;  // By pending event.
   // A probe waits too, because its echo must not overtake a response.
   std::map<NodeId, std::deque<std::variant<Request, PullProbe>>> deferred_messages_;
+  // Of all sources of the process and both transports, so that no echo overtakes a response.
+  std::deque<Message> queued_messages_;
+  std::optional<Time> turn_start_time_;  // Of the first message since answer_deferred_messages.
   std::pair<RunNumber, EventNumber> requested_end_;
   std::vector<ByteView> response_parts_;
   std::vector<ByteView> message_parts_;

@@ -1,10 +1,12 @@
 """The overload matrix for a readout's link and a readout's processor."""
 
+import statistics
+
 import pytest
 
-from overload_matrix import (DEEP_QUEUE, DROPPING_QUEUE, FRAGMENT_HEADER_BYTES, LINK_BYTES_PER_BIT,
-                             MIN_GOODPUT_BY_SHARE, Limit, check_limit, list_cases, simulate_limit,
-                             slow_processor, throttle_link)
+from overload_matrix import (DEEP_QUEUE, DROPPING_QUEUE, END_S, FRAGMENT_HEADER_BYTES,
+                             LINK_BYTES_PER_BIT, MIN_GOODPUT_BY_SHARE, START_S, Limit, check_limit,
+                             list_cases, simulate_limit, slow_processor, throttle_link)
 
 PRODUCTION_RATE_HZ = 100_000
 PRODUCTION_FRAGMENT_BYTES = 2500
@@ -28,12 +30,11 @@ def limit_link(share, queue, rate_hz=PRODUCTION_RATE_HZ, fragment_bytes=PRODUCTI
     return Limit(rate_hz, share, CAUSES, (set_fragment_size(fragment_bytes), *settings))
 
 
-def limit_processor(share):
+def limit_processor(share, rate_hz=PRODUCTION_RATE_HZ):
     # All of a byte's cost is charged to its sending. Otherwise the fragments that fill the buffer
     # would take processor time that no outcome of the 20 s shows.
-    load = (PRODUCTION_RATE_HZ * (PRODUCTION_FRAGMENT_BYTES + FRAGMENT_HEADER_BYTES)
-            * SEND_NS_PER_BYTE * 1e-9)
-    return Limit(PRODUCTION_RATE_HZ, share, CAUSES, (set_fragment_size(PRODUCTION_FRAGMENT_BYTES),),
+    load = rate_hz * (PRODUCTION_FRAGMENT_BYTES + FRAGMENT_HEADER_BYTES) * SEND_NS_PER_BYTE * 1e-9
+    return Limit(rate_hz, share, CAUSES, (set_fragment_size(PRODUCTION_FRAGMENT_BYTES),),
                  (slow_processor("readout:0", share * load), "source_ns_per_byte=0",
                   f"send_ns_per_byte={SEND_NS_PER_BYTE}"))
 
@@ -55,3 +56,10 @@ def test_limited_readout_meets_criterion(limit, criterion):
 @pytest.mark.parametrize("name", LIMITS)
 def test_limited_readout_keeps_its_datagram_paths(name):
     assert simulate_limit(LIMITS[name])["datagram_path_resets"] == 0
+
+
+def test_starved_readout_serves_requests_instead_of_probes():
+    # It has 0.15% of a core, or about 100 messages a second. One probe of each filter takes 15 s.
+    limit = limit_processor(0.1, rate_hz=10_000)
+    counts = simulate_limit(limit)["decided_by_second"][START_S + 1:END_S]
+    assert statistics.mean(counts) >= 0.5 * limit.capacity_hz, counts

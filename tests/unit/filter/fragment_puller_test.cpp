@@ -389,6 +389,15 @@ TEST(FragmentPullerTest, keep_datagram_path_if_full_queue_also_stalls_connection
   EXPECT_EQ(model.path_reset_count, 0);
 }
 
+TEST(FragmentPullerTest, keep_datagram_path_if_full_queue_delays_echoes) {
+  PullModel model({.source_count = 8, .block_events = 1});
+  PullModel::Source& source = model.get_source(kStraggler);
+  source.response_delay = 50ms;
+  source.payload_drop_count = SIZE_MAX;
+  for (int block = 0; block < 20; ++block) model.build_block();
+  EXPECT_EQ(model.path_reset_count, 0);
+}
+
 TEST(FragmentPullerTest, test_datagram_path_if_only_connection_carries_payloads) {
   PullModel model({.source_count = 8, .block_events = 1});
   model.get_source(kStraggler).payload_drop_count = SIZE_MAX;

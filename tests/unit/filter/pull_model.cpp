@@ -114,6 +114,7 @@ void PullModel::FilterTransport::send_packet(SourceId source, Frame frame) {
        body = Bytes(frame.body.begin(), frame.body.end())]() mutable {
         frame.body = body;
         ASSERT_TRUE(model.get_source(source).server.handle_message(frame, model.now_));
+        model.get_source(source).server.answer_deferred_messages(model.now_);
       });
 }
 

@@ -51,9 +51,10 @@ class RequestServerTest : public testing::Test, public Transport, public Fragmen
 
   template <class Message>
   bool deliver_message(const Message& message, NodeId filter = kFilter) {
-    return server.handle_message({filter, Message::kType, encode(message)}, {});
+    return server.handle_message({filter, Message::kType, encode(message)}, now);
   }
 
+  Time now;
   std::vector<FragmentLookup::State> states;
   Bytes fragment = Bytes(sizeof(FragmentHeader));
   mutable std::optional<Duration> last_stamp;
@@ -165,6 +166,26 @@ TEST_F(RequestServerTest, answer_in_order_as_a_congested_connection_drains) {
   max_response_count = SIZE_MAX;
   server.answer_deferred_messages({});
   EXPECT_EQ(responses.back().events.first, 2);
+  EXPECT_EQ(echoes.size(), 1);
+}
+
+TEST_F(RequestServerTest, queue_messages_in_order_if_requests_delay_the_reports) {
+  states.assign(1000, FragmentLookup::kHeld);
+  for (RequestId id = 0; id < 10; ++id, now += 30ms)
+    ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 256}, 100'000, id}));
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 1}, 1000}, kOtherFilter));
+  ASSERT_TRUE(deliver_message(PullProbe{}));
+  EXPECT_EQ(responses.size(), 2);
+
+  server.handle_disconnect(kOtherFilter);
+  for (const size_t response_count : {5, 8, 10}) {
+    EXPECT_TRUE(server.has_queued_messages());
+    EXPECT_TRUE(echoes.empty());
+    server.answer_deferred_messages(now);
+    ASSERT_EQ(responses.size(), response_count);
+    EXPECT_EQ(responses.back().id, response_count - 1);
+  }
+  EXPECT_FALSE(server.has_queued_messages());
   EXPECT_EQ(echoes.size(), 1);
 }
 

@@ -9,7 +9,8 @@ namespace talvik {
 inline constexpr uint8_t kMaxDatagramLossCount = 16;
 
 /// Finds out that the path from one source drops all large datagrams, as after its MTU has fallen.
-/// A full queue may drop any number of them in a row too, but it also stalls the connection.
+/// A full queue may drop any number of them in a row too, but it also delays echoes, or stalls
+/// the connection.
 class BlackHoleDetector {
  public:
   /// The echoes that have found a loss since a payload last arrived, up to kMaxDatagramLossCount.
@@ -21,11 +22,11 @@ class BlackHoleDetector {
     if (has_full_size || frame.payload_size > blocked_size_) *this = {};
   }
   /// The connection has delivered the `size` bytes that kMaxDatagramLossCount requests did not.
-  /// Returns true if the path has failed.
-  [[nodiscard]] bool handle_fallback(size_t size, bool was_overtaken) {
+  /// `has_queue` is true if either sign of a queue was seen. Returns true if the path has failed.
+  [[nodiscard]] bool handle_fallback(size_t size, bool has_queue) {
     blocked_size_ = fallback_count_ == 0 ? size : std::min(blocked_size_, size);
     loss_count_ = kMaxDatagramLossCount;
-    const bool has_failed = !was_overtaken && ++fallback_count_ == kMaxFallbackCount;
+    const bool has_failed = !has_queue && ++fallback_count_ == kMaxFallbackCount;
     if (has_failed) *this = {};
     return has_failed;
   }

@@ -230,9 +230,7 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
     pull.response.size = 0;
   } else if (!frame.datagram) {
     pull.response.verified_size = frame.verified_size;
-    if (pull.loss_count >= kMaxDatagramLossCount &&
-        link.black_hole.handle_fallback(frame.payload_size, entry->is_overtaken))
-      transport_.reset_datagram_path(layout_.get_peer(frame.peer.index));
+    if (pull.loss_count >= kMaxDatagramLossCount) record_fallback(*entry, frame.payload_size);
     record_response_time(*entry, response, now);
   } else if (!add_datagram(*entry, frame, response, now)) {
     return true;
@@ -240,6 +238,16 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   link.lost_share.add_sample(0);
   listener_.handle_answer(remove_entry(link, entry - link.entries.data()), response, now);
   return true;
+}
+
+// The connection has delivered the `size` bytes of `entry`, which datagrams did not.
+void RequestTracker::record_fallback(const Entry& entry, size_t size) {
+  Link& link = links_[entry.request.pull.source];
+  const NodeId readout = layout_.get_peer(entry.request.pull.source);
+  const Duration round_trip =
+      std::max(window_.get_round_trip(), transport_.get_network_round_trip(readout).value_or(0ns));
+  const bool has_queue = entry.is_overtaken || link.echo_time > 2 * (round_trip + kTimerResolution);
+  if (link.black_hole.handle_fallback(size, has_queue)) transport_.reset_datagram_path(readout);
 }
 
 // Returns true if all the requested ranges have arrived. Otherwise it may remove `entry`.
@@ -454,11 +462,14 @@ void RequestTracker::probe_source(SourceId source, Time now) {
   if (!link.timed_probe) link.timed_probe = {next_id_, now};
   probe_channel(source, uses_datagram, now);
   const Channel& channel = link.channels[uses_datagram ? 1 : 0];
-  // Where packets are lost, so are probes. The source's own answers then pace them.
+  // Where packets are lost, so are probes. The source's own answers then pace them, and a second
+  // one need not wait.
   const bool is_repairing = window_.has_recent_loss(now) && !channel.is_silent;
-  const Duration repair_interval = std::max(kFirstProbeAge, 2 * link.echo_time);
+  const Duration interval =
+      std::min(min_probe_interval_,
+               is_repairing ? std::max(kFirstProbeAge, 2 * link.echo_time) : Duration::max());
   link.next_probe_time =
-      now + std::min(min_probe_interval_, is_repairing ? repair_interval : Duration::max());
+      is_repairing && link.next_probe_time + interval <= now ? now : now + interval;
   // On the connection, a probe reveals a readout that has restarted or closed it. A readout serves
   // its connections ahead of a backlog of datagrams, which grows with the farm.
   if (uses_datagram && channel.is_silent &&

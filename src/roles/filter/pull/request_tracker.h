@@ -142,6 +142,7 @@ class RequestTracker {
   Entry* find_entry(const Frame& frame, const FragmentResponse& response);
   bool handle_response(const Frame& frame, const FragmentResponse& response, Time now);
   bool add_datagram(Entry& entry, const Frame& frame, const FragmentResponse& response, Time now);
+  void record_fallback(const Entry& entry, size_t size);
   void record_response_time(Entry& entry, const FragmentResponse& response, Time now);
   void handle_echo(const Frame& frame, const PullEcho& echo, Time now);
   bool check_stall(Entry& entry, const PullEcho& echo, Time now);

@@ -122,8 +122,10 @@ Duration Scheduler::get_backoff(const Attempt& attempt) const {
 bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
                                  const std::function<bool(NodeId)>& is_responsive) const {
   const FilterState& state = filters_.get_filter(filter);
-  const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
-                                  state.report_send_time) -
+  // While older builds still end, this one may only be behind them in a readout's queue.
+  const Time min_time = state.report_send_time - config_.latency_limit;
+  const Time overtaking_time = build_end_time_ > min_time ? built_start_time_ : min_time;
+  const Duration age = std::min(overtaking_time, state.report_send_time) -
                        std::max(attempt.start_time, source_outage_time_);
   const FarmModel& model = filters_.get_model();
   attempt.usual_build_time =

@@ -189,7 +189,10 @@ void Scheduler::add_build(uint16_t filter, const Attempt* attempt, const BuildTi
 
 void Scheduler::advance_attempt(uint16_t filter, Attempt& attempt, const AttemptProgress& progress,
                                 Time now) {
-  if (!attempt.is_built) built_start_time_ = std::max(built_start_time_, attempt.start_time);
+  if (!attempt.is_built) {
+    built_start_time_ = std::max(built_start_time_, attempt.start_time);
+    build_end_time_ = now;
+  }
   add_latency(attempt, progress.rejected.size(), now);
   attempts_.mark_built(filter, attempt);
   attempts_.advance_events(filter, attempt, progress);

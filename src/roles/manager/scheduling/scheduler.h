@@ -162,6 +162,7 @@ class Scheduler {
   std::optional<Time> check_time_;
   Time stored_start_time_;  // Of the latest attempt that has stored a batch.
   Time built_start_time_;   // Of the latest attempt that is known to be built.
+  Time build_end_time_;     // When the last build became known.
   // Outcomes of earlier epochs that arrived before the records of their triggers.
   std::vector<std::pair<uint16_t, std::variant<ProgressReport, OutcomeReport>>> early_reports_;
   bool has_begun_assigning_ = false;
