@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "roles/trigger/accounting/chunk_builder.h"
+
 namespace talvik {
 namespace {
 
@@ -40,6 +42,36 @@ TEST_F(UncountedTime, include_late_resume_up_to_the_chunk_of_the_first_trigger) 
 TEST_F(UncountedTime, exclude_dead_time_with_vetoes) {
   EXPECT_EQ(add_chunk(1s, 0), 0s);
   EXPECT_EQ(add_chunk(400ms, 10, 5), 0s);
+}
+
+/// Returns the uncounted time of a run that the ledger pauses for its first second.
+/// Each reading is dead throughout.
+Duration sum_uncounted_time(
+    const std::vector<std::pair<talvik_trigger_counters, PauseEvidence>>& readings) {
+  PauseClassifier classifier;
+  ChunkBuilder builder(
+      1, {}, 0, 0ns,
+      {[](const TriggerSpan&) {},
+       [&](MeasuredChunk measured) { classifier.add_chunk(std::move(measured)); }});
+  builder.add_reading({.time_ns = 1'000'000'000, .dead_time_ns = 1'000'000'000}, {}, std::nullopt);
+  for (auto [counters, evidence] : readings) {
+    counters.dead_time_ns = counters.time_ns;
+    builder.add_reading(counters, {}, kTriggerId, evidence);
+  }
+  builder.end_run();
+  return classifier.take_chunks({.pauses = {{0s, 1s}}}).back().corrections.uncounted_time;
+}
+
+TEST(LateResume, count_time_up_to_the_reading_of_the_first_veto) {
+  EXPECT_EQ(sum_uncounted_time({{{.time_ns = 2'800'000'000}, {}},
+                                {{.time_ns = 2'825'000'000, .vetoed_count = 25}, {}}}),
+            1800ms);
+}
+
+TEST(LateResume, count_measured_pause_in_a_reading_with_vetoes) {
+  EXPECT_EQ(sum_uncounted_time({{{.time_ns = 4'000'000'000, .vetoed_count = 500},
+                                 {.was_paused = true, .paused_time = 2500ms}}}),
+            2500ms);
 }
 
 }  // namespace

@@ -63,11 +63,16 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
       !pauses.empty() && pauses[0].start == start_time ? pauses[0].end : start_time;
   reading_ = {
       {start_time, end_time}, sum_overlap(pauses, {start_time, end_time}), length - inactive_time};
+  const Duration paused_time =
+      pause_evidence.was_paused ? pause_evidence.paused_time.value_or(0ns) : 0ns;
+  const Duration device_pause_time =
+      std::max(reading_.obeyed_pause_time, std::min(paused_time, inactive_time));
   remainder_ = {.resume_time = resume_time,
                 .obeyed_pauses = pauses,
                 .inactive_intervals = find_inactive_intervals(previous, counters, valid_records,
                                                               inactive_time, pauses),
-                .inactive_time = inactive_time - reading_.obeyed_pause_time,
+                .late_resume_time = device_pause_time - reading_.obeyed_pause_time,
+                .inactive_time = inactive_time - device_pause_time,
                 .vetoed_count =
                     counters.vetoed_count - std::min(counters.vetoed_count, previous.vetoed_count),
                 .cause = cause,
@@ -194,8 +199,11 @@ void ChunkBuilder::cut_chunks(Duration time) {
 void ChunkBuilder::extend_chunk(Duration time) {
   TriggerInterval& interval = chunk_.interval;
   const Duration paused_time = sum_overlap(remainder_.obeyed_pauses, {interval.end_time, time});
-  const Duration veto_time =
+  const Duration inactive_time =
       sum_overlap(remainder_.inactive_intervals, {interval.end_time, time}) - paused_time;
+  const Duration late_time = std::min(inactive_time, remainder_.late_resume_time);
+  const Duration veto_time = inactive_time - late_time;
+  if (interval.vetoed_count > 0 || remainder_.vetoed_count > 0) veto_time_ += veto_time;
   uint64_t vetoed_count = remainder_.vetoed_count;
   if (veto_time < remainder_.inactive_time) {
     vetoed_count = static_cast<uint64_t>(static_cast<double>(vetoed_count) * to_seconds(veto_time) /
@@ -209,10 +217,11 @@ void ChunkBuilder::extend_chunk(Duration time) {
   interval.vetoed_count += vetoed_count;
   interval.paused_time += paused_time;
   if (remainder_.cause) {
-    add_dead_time(interval.dead_times, *remainder_.cause, veto_time);
+    add_dead_time(interval.dead_times, *remainder_.cause, inactive_time);
   } else {
-    interval.paused_time += veto_time;
+    interval.paused_time += inactive_time;
   }
+  remainder_.late_resume_time -= late_time;
   remainder_.inactive_time -= veto_time;
   remainder_.vetoed_count -= vetoed_count;
   next_time_ = std::max(next_time_, time);
@@ -237,7 +246,8 @@ void ChunkBuilder::close_chunk(bool ends_luminosity_block) {
   }
   const EventInterval veto_counts{
       std::exchange(first_vetoed_count_, remainder_.previous_vetoed_count), counters_.vetoed_count};
-  output_.on_chunk({std::exchange(chunk_, std::move(next)), veto_counts, reading_});
+  output_.on_chunk({std::exchange(chunk_, std::move(next)), veto_counts, reading_,
+                    std::exchange(veto_time_, 0ns)});
 }
 
 }  // namespace talvik

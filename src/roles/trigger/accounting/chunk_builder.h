@@ -55,7 +55,9 @@ class ChunkBuilder {
     std::vector<TimeInterval> obeyed_pauses;
     std::vector<TimeInterval> inactive_intervals;  ///< Of the whole reading.
     std::vector<Duration> cut_times;               ///< The ends of the long ones.
-    Duration inactive_time{};                      ///< Outside `obeyed_pauses`.
+    /// The first inactive time outside `obeyed_pauses`, in which the device was still paused.
+    Duration late_resume_time{};
+    Duration inactive_time{};  ///< Outside those two, so it can have vetoes.
     uint64_t vetoed_count = 0;
     std::optional<BusyCause> cause;
     uint64_t previous_vetoed_count = 0;   ///< The counter before the reading.
@@ -79,6 +81,7 @@ class ChunkBuilder {
   Remainder remainder_;
   TriggerChunk chunk_;
   uint64_t first_vetoed_count_;  // The counter at the last reading before `chunk_`.
+  Duration veto_time_{};         // See MeasuredChunk.
   Duration block_start_;
   Duration next_time_;  // The earliest valid time of the next record.
   EventNumber published_end_;

@@ -57,7 +57,7 @@ std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses, 
       remove_dead_time(interval, unobserved_time);
       add_dead_time(interval.dead_times, BusyCause::kUnknown, unobserved_time);
     }
-    if (!is_software_) add_uncounted_time(chunk);
+    if (!is_software_) add_uncounted_time(waiting_.front());
     chunk.corrections.paused_vetoed_count = paused_vetoed_count_;
     chunk.corrections.uncounted_time = uncounted_time_;
     if (chunk.ends_luminosity_block) uncertain_veto_end_ = 0;
@@ -126,17 +126,19 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause ca
 }
 
 // Hardware counts no vetoes until it gets its start or resume, and loses them with its power.
-void PauseClassifier::add_uncounted_time(const TriggerChunk& chunk) {
+void PauseClassifier::add_uncounted_time(const MeasuredChunk& measured) {
+  const TriggerChunk& chunk = measured.chunk;
   const TriggerInterval& interval = chunk.interval;
   const bool has_lost_counters = chunk.corrections.dispute && has_unmeasured_time(interval);
   if (interval.paused_time > 0ns || (!enabling_time_ && has_lost_counters)) enabling_time_ = 0ns;
-  if (interval.vetoed_count > 0) enabling_time_.reset();
   if (!enabling_time_) return;
   const Duration added_time = *enabling_time_ > kCommandTimeout ? *enabling_time_ : 0ns;
-  *enabling_time_ += sum_dead_times(interval.dead_times);
+  const Duration dead_time = sum_dead_times(interval.dead_times);
+  const bool has_vetoes = interval.vetoed_count > 0;
+  *enabling_time_ += dead_time - (has_vetoes ? std::min(measured.veto_time, dead_time) : 0ns);
   if (*enabling_time_ > kCommandTimeout) uncounted_time_ += *enabling_time_ - added_time;
-  // The chunk with the first trigger can begin with the end of that dead time.
-  if (interval.first_event < interval.end_event) enabling_time_.reset();
+  // The chunk with the first trigger or veto can begin with the end of that dead time.
+  if (has_vetoes || interval.first_event < interval.end_event) enabling_time_.reset();
 }
 
 void PauseClassifier::exclude_vetoes(MeasuredChunk& measured, double share) {

@@ -22,6 +22,8 @@ struct MeasuredChunk {
   /// The device's veto counter at the readings that enclose the chunk.
   EventInterval veto_counts;
   ReadingSummary reading;  ///< The one in which the chunk ends.
+  /// The inactive time after the last instant that is known to precede all vetoes of the chunk.
+  Duration veto_time = Duration::max();
 };
 
 /// Divides the inactive time of chunks into paused and dead time by the ledger's commands, however
@@ -55,7 +57,7 @@ class PauseClassifier {
   bool has_missed_command(Duration command_time) const;
   void update_ambiguous_time(const RunPauses& pauses);
   void classify_first_chunk(const RunPauses& pauses, BusyCause cause);
-  void add_uncounted_time(const TriggerChunk& chunk);
+  void add_uncounted_time(const MeasuredChunk& measured);
   void exclude_vetoes(MeasuredChunk& measured, double share);
 
   bool is_software_ = false;
