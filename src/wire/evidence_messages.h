@@ -15,20 +15,22 @@ struct AnnouncementRequest {
   TALVIK_FIELDS(run, first_event)
 };
 
-/// Trigger to readout, while no trigger record supports the hardware's count.
-struct EvidenceRequest {
-  static constexpr MessageType kType = MessageType::kEvidenceRequest;
-  RunNumber run = 0;
-  EventRange events;
-  TALVIK_FIELDS(run, events)
-};
-
 inline constexpr int64_t kNoStamp = INT64_MIN;
 
 struct FragmentStamp {
   EventNumber event = 0;
   int64_t stamp_ns = kNoStamp;
   TALVIK_FIELDS(event, stamp_ns)
+};
+
+/// Trigger to readout, while no trigger record supports the hardware's count.
+struct EvidenceRequest {
+  static constexpr MessageType kType = MessageType::kEvidenceRequest;
+  RunNumber run = 0;
+  EventRange events;
+  /// By the trigger counter: a recent event, and a time by which it has fired.
+  FragmentStamp fired_event;
+  TALVIK_FIELDS(run, events, fired_event)
 };
 
 /// Readout to trigger: the answer to one EvidenceRequest.

@@ -106,6 +106,10 @@ class FragmentBuffer {
   /// Notes the `stamp` of the latest known trigger, that of `event`. `is_final` means that the
   /// trigger has stopped firing, so that no later fragment will show a gap.
   void mark_last_trigger(EventNumber event, Duration stamp, bool is_final);
+  /// See EvidenceRequest::fired_event.
+  void mark_fired_event(FragmentStamp fired) {
+    if (!properties_.needs_triggers) position_.add_fired_event(fired, resolved_below_);
+  }
   /// Notes the last trigger before this process has joined the run.
   void set_previous_trigger(FragmentStamp trigger) { previous_trigger_ = trigger; }
   /// Like mark_triggered, for events that a filter waits for. A full buffer makes room for them.

@@ -184,7 +184,8 @@ bool Readout::can_exit(Time now) const {
   const bool is_source_in_use =
       is_needed_by_run() && controller_.is_started() && source_state_ != SourceState::kSilent;
   if (restart_expiry_time_ != kNever && is_source_in_use && awaits_fragments()) return false;
-  const bool awaits_hold = has_query_ && awaits_fragments();
+  // The trigger confirms a hold only to a readout that grants credit.
+  const bool awaits_hold = has_query_ && !controller_.has_failed_to_start() && awaits_fragments();
   return exit_deadline_ != kNever &&
          (now >= exit_deadline_ || (!awaits_hold && !has_unsaved_raw_fragments()));
 }
@@ -363,6 +364,7 @@ void Readout::answer_evidence_request(Time now) {
 bool Readout::handle_evidence_message(const Frame& frame, Time now) {
   const auto accept_request = [&](const EvidenceRequest& request) {
     if (!request.events.is_valid()) return false;
+    if (request.run == buffer_->get_run()) buffer_->mark_fired_event(request.fired_event);
     evidence_request_ = request;
     answer_evidence_request(now);
     return true;

@@ -36,6 +36,7 @@ class SourceController {
     return state_.run != 0 && state_.run == target_.run &&
            state_.resync_count == target_.resync_count && (is_joining_ || has_reset_);
   }
+  bool has_failed_to_start() const { return failure_ && !is_started(); }
   /// The error of the latest transition, or else what the source reports.
   const SourceHealth& get_health() const { return failure_ ? *failure_ : health_; }
 

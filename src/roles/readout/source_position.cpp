@@ -14,14 +14,34 @@ constexpr size_t kMaxWithheldCount = 1024;
 constexpr Duration kStampLead = 100ms;
 constexpr Duration kMaxReadSpan = 20ms;
 
+using StampedEvents = std::deque<FragmentStamp>;
+
+void append_event(StampedEvents& events, FragmentStamp next, EventNumber resolved_below) {
+  while (!events.empty() && events.front().event < resolved_below) events.pop_front();
+  if (events.empty() ||
+      (next.event > events.back().event && next.stamp_ns > events.back().stamp_ns)) {
+    events.push_back(next);
+  }
+}
+
+EventNumber find_last_event(const StampedEvents& events, int64_t max_stamp_ns) {
+  const auto later = std::ranges::upper_bound(events, max_stamp_ns, {}, &FragmentStamp::stamp_ns);
+  return later != events.begin() ? std::prev(later)->event : 0;
+}
+
+int64_t find_stamp_after(const StampedEvents& events, EventNumber event) {
+  const auto later = std::ranges::upper_bound(events, event, {}, &FragmentStamp::event);
+  return later != events.end() ? later->stamp_ns : INT64_MAX;
+}
+
 }  // namespace
 
 void SourcePosition::add_trigger(EventNumber event, int64_t stamp_ns, EventNumber resolved_below) {
-  while (!triggers_.empty() && triggers_.front().event < resolved_below) triggers_.pop_front();
-  if (triggers_.empty() ||
-      (event > triggers_.back().event && stamp_ns > triggers_.back().stamp_ns)) {
-    triggers_.push_back({event, stamp_ns});
-  }
+  append_event(triggers_, {event, stamp_ns}, resolved_below);
+}
+
+void SourcePosition::add_fired_event(StampedEvent fired, EventNumber resolved_below) {
+  if (fired.stamp_ns != kNoStamp) append_event(fired_events_, fired, resolved_below);
 }
 
 EventNumber SourcePosition::begin_read(EventNumber resolved_below) {
@@ -34,9 +54,9 @@ EventNumber SourcePosition::begin_read(EventNumber resolved_below) {
   if (later != triggers_.end()) recent_event = std::min(recent_event, later->event);
   const EventNumber reference =
       std::max({resolved_below, find_lowest_event(stamp_ns), recent_event});
-  const auto distant =
-      std::ranges::upper_bound(triggers_, reference + kMinPeriod / 2, {}, &StampedEvent::event);
-  distant_stamp_ns_ = distant != triggers_.end() ? distant->stamp_ns : INT64_MAX;
+  const EventNumber near_event = reference + kMinPeriod / 2;
+  distant_stamp_ns_ = std::min(find_stamp_after(triggers_, near_event),
+                               find_stamp_after(fired_events_, near_event));
   return reference;
 }
 
@@ -86,8 +106,7 @@ std::optional<EventNumber> SourcePosition::find_delivered_number(EventNumber eve
 }
 
 EventNumber SourcePosition::find_lowest_event(int64_t stamp_ns) const {
-  const auto later = std::ranges::upper_bound(triggers_, stamp_ns, {}, &StampedEvent::stamp_ns);
-  return later != triggers_.begin() ? std::prev(later)->event : 0;
+  return std::max(find_last_event(triggers_, stamp_ns), find_last_event(fired_events_, stamp_ns));
 }
 
 bool SourcePosition::withhold_fragment(const FragmentHeader& header) {

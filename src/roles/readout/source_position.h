@@ -19,6 +19,8 @@ class SourcePosition {
 
   /// Notes that `event` has fired with `stamp_ns`, and forgets the events below `resolved_below`.
   void add_trigger(EventNumber event, int64_t stamp_ns, EventNumber resolved_below);
+  /// Like add_trigger, for an event without a record, which has fired by `fired.stamp_ns`.
+  void add_fired_event(StampedEvent fired, EventNumber resolved_below);
   /// Returns the `reference_event` of the next read, which is at least `resolved_below`.
   EventNumber begin_read(EventNumber resolved_below);
   /// Returns the `run_time_ns` of the next read: `run_time`, unless fragments may have waited since
@@ -53,7 +55,8 @@ class SourcePosition {
   EventNumber find_lowest_event(int64_t stamp_ns) const;
   bool withhold_fragment(const FragmentHeader& header);
 
-  std::deque<StampedEvent> triggers_;  // About one for each ManagerStatus, ascending.
+  std::deque<StampedEvent> triggers_;      // About one for each ManagerStatus, ascending.
+  std::deque<StampedEvent> fired_events_;  // Ascending. Each stamp is an upper bound.
   // The latest fragments. One wild stamp or number does not raise their minimum.
   std::array<StampedEvent, 4> recent_{};
   size_t next_index_ = 0;

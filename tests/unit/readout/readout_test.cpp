@@ -122,6 +122,18 @@ TEST(ReadoutTest, grant_no_credit_until_the_source_has_started) {
   EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().health, SourceHealth{});
 }
 
+TEST(ReadoutTest, exit_without_hold_only_if_the_source_has_failed_to_start) {
+  for (const auto status :
+       {TransitionResult::kFailed, TransitionResult::kPending, TransitionResult::kDone}) {
+    ReadoutFixture fixture({.needs_triggers = false});
+    fixture.source.result = {status};
+    fixture.send_state(RunState::kRunning);
+    fixture.send_query(40);
+    fixture.readout.request_restart(fixture.now);
+    EXPECT_EQ(fixture.readout.can_exit(fixture.now), status == TransitionResult::kFailed);
+  }
+}
+
 TEST(ReadoutTest, discard_fragments_that_arrived_between_runs) {
   ReadoutFixture fixture({.needs_triggers = false, .descriptor = 9});
   fixture.send_query(0, 0, kRun - 1);

@@ -100,9 +100,11 @@ CountEvidence EvidenceCollector::check_count(const UnrecordedCount& count, Time 
   const int64_t time_ns = std::clamp<int64_t>(count.time_ns, 0, kMaxEncodedDuration.count());
   const EventNumber margin = has_counter_mismatch() ? 2 : 1;
   const EventNumber first_event = std::max(end_event, margin) - margin;
-  send_requests({{first_event, static_cast<uint32_t>(end_event + margin - first_event)},
-                 now,
-                 UnrecordedCount{end_event, time_ns}});
+  send_requests(
+      {{first_event, static_cast<uint32_t>(end_event + margin - first_event)},
+       now,
+       UnrecordedCount{
+           .end_event = end_event, .time_ns = time_ns, .fired_event = count.fired_event}});
   return combine_answers(count.min_stamp_ns, now);
 }
 
@@ -210,7 +212,8 @@ void EvidenceCollector::send_requests(const Request& request) {
     if (!link.is_connected || link.pending_request) continue;
     link.pending_request = request;
     transport_.send({Role::kReadout, static_cast<SourceId>(source)},
-                    EvidenceRequest{run_, request.events});
+                    EvidenceRequest{run_, request.events,
+                                    request.count ? request.count->fired_event : FragmentStamp{}});
   }
 }
 

@@ -24,6 +24,7 @@ struct UnrecordedCount {
   int64_t time_ns = 0;  ///< The hardware's.
   /// A fragment with an earlier stamp supports no new event: its front end's counter is ahead.
   int64_t min_stamp_ns = 0;
+  FragmentStamp fired_event;  ///< See EvidenceRequest. It may be of a much later reading.
 };
 
 /// What the readouts know of the triggers that follow the last reading.

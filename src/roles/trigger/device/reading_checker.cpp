@@ -77,6 +77,7 @@ void ReadingChecker::expect_run_time(Duration run_time, Time now) {
 
 void ReadingChecker::add_reading(const Reading& reading) {
   const talvik_trigger_counters& counters = reading.counters;
+  count_estimator_.add_reading(counters, std::max(settings_.rate, offered_rate_));
   if (pending_.empty()) return pending_.push_back(reading);
   const talvik_trigger_counters& previous = pending_.back().counters;
   // A plug-in repeats its last counters until it gets new ones, which confirms nothing.
@@ -115,7 +116,8 @@ std::optional<UnrecordedCount> ReadingChecker::find_unrecorded_count() const {
   if (count > accepted_.next_event ? count <= records_.get_end_event() : !may_be_frozen)
     return std::nullopt;
   return UnrecordedCount{count, pending_.front().counters.time_ns,
-                         subtract_wrapping(supported_time_ns_, kMaxCounterSkew.count())};
+                         subtract_wrapping(supported_time_ns_, kMaxCounterSkew.count()),
+                         count_estimator_.get_fired_event()};
 }
 
 std::optional<Time> ReadingChecker::find_idle_block_end() const {

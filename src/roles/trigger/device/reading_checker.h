@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "format/trigger_record.h"
+#include "roles/trigger/device/count_estimator.h"
 #include "roles/trigger/device/counter_rules.h"
 #include "roles/trigger/device/evidence_collector.h"
 #include "roles/trigger/record/record_queue.h"
@@ -104,6 +105,7 @@ class ReadingChecker {
   RecordQueue& records_;
   ReadingErrors& errors_;
   talvik_trigger_counters accepted_;
+  CountEstimator count_estimator_{accepted_};
   bool has_accepted_reading_ = false;
   std::deque<Reading> pending_;  // As they were read. Each can follow the one before it.
   // The last of the pending readings that a contradiction has discarded, as it was read.
