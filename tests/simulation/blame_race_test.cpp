@@ -63,6 +63,28 @@ TEST_P(BlameRace, NameNoStorageNodeIfManagersReachNone) {
   EXPECT_GT(measure_share(list_nodes(Role::kStorage), Role::kManager, BusyCause::kStorage), 0.8);
 }
 
+TEST_P(BlameRace, NameNoPeerIfManyConnectionsOfTheTriggerAreLate) {
+  prepare_cluster();
+  for (const bool includes_managers : {false, true}) {
+    cluster->get_network().should_delay = [=](const Message& message) {
+      return message.receiver == kTriggerId &&
+             (message.sender.role == Role::kManager ? includes_managers : message.sender.index < 2);
+    };
+    simulator.run_for(2s);
+  }
+  Duration named_time{};
+  Duration total_time{};
+  finish_test();
+  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
+    for (const DeadTime& part : block.interval.dead_times) {
+      total_time += part.duration;
+      if (part.cause.get_node().value_or(kTriggerId) != kTriggerId) named_time += part.duration;
+    }
+  }
+  EXPECT_GT(total_time, 2s);
+  EXPECT_LT(named_time, 300ms);
+}
+
 TEST_P(BlameRace, NameStorageNodeThatFiltersDoNotReach) {
   prepare_cluster();
   const NodeId node{Role::kStorage, 1};

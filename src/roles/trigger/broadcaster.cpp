@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kSilenceTimeout = 500ms;
 // A heartbeat of a readout, or a check by this process, that is this late is overdue.
 constexpr Duration kOverdueMargin = 50ms;
+// A busy host does not delay a heartbeat by this much.
+constexpr Duration kLateMargin = 200ms;
+// After a congestion, single connections stay in TCP's backoff for about this long.
+constexpr Duration kMaxBackoff = 3s;
 // After a stall of this process, the messages that have waited for it are read within this time.
 constexpr Duration kDrainTime = 30ms;
 // Between two probes of one overdue readout, and of any readouts.
@@ -166,6 +170,8 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
   size_t unresponsive_count = 0;
   size_t required_count = 0;
   size_t reconnecting_count = 0;
+  size_t late_count = 0;
+  const Duration late_time = get_credit_heartbeat_interval(links_.size()) + kLateMargin;
   for (size_t source = 0; source < links_.size(); ++source) {
     check_link(source, now);
     const Link& link = links_[source];
@@ -173,6 +179,7 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     is_awaiting_heartbeat_ |=
         link.limit && link.timeout_listening_time && !link.is_unresponsive && !link.down;
     required_count += link.down ? 0 : 1;
+    if (link.connected && link.limit && !link.down && listening_time_ - link.credit_listening_time > late_time) ++late_count;
     reconnecting_count += link.is_reconnecting && !link.down ? 1 : 0;
     if (!link.has_failed()) continue;
     if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
@@ -183,9 +190,11 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
     unresponsive_count += link.is_unresponsive ? 1 : 0;
   }
+  if (late_count > std::max<size_t>(required_count / 8, 1)) congestion_end_time_ = now + kMaxBackoff;
   // The silence of most readouts points to what they share.
-  if (unresponsive_count > std::max<size_t>(links_.size() / 2, 1))
-    hold->cause = BusyCause::kReadout;
+  is_link_suspect_ = unresponsive_count > std::max<size_t>(links_.size() / 2, 1) ||
+now < congestion_end_time_;
+  if (hold && is_link_suspect_) hold->cause = BusyCause::kReadout;
   if (hold) hold->are_readouts_reconnecting = 2 * reconnecting_count > required_count;
   return hold;
 }

@@ -65,6 +65,10 @@ class Broadcaster {
   /// readout has failed during that stall. No trigger may be scheduled until it can.
   bool is_awaiting_heartbeat() const { return is_awaiting_heartbeat_; }
 
+  /// True if the last check_readouts found most readouts silent, or a recent one many late. That
+  /// points to a link which they share, such as this node's, and not to any one peer.
+  bool is_link_suspect() const { return is_link_suspect_; }
+
   Limit get_limit() const;
   /// Returns a readout that has not answered the query, is not down, and is unmasked for some
   /// undecided or future event.
@@ -133,6 +137,8 @@ class Broadcaster {
   Time stall_end_time_;
   Duration listening_time_{};  // A clock that stops while this process stalls, at `check_time_`.
   bool is_awaiting_heartbeat_ = false;
+  bool is_link_suspect_ = false;
+  Time congestion_end_time_;
   EventNumber sendable_end_ = 0;
   EventNumber broadcast_end_ = 0;
   Time broadcast_time_;  // The earliest for the next broadcast.

@@ -76,8 +76,10 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
   return evidence.manager.get_status().bottleneck;
 }
 
-BusyCause BusyCauseFinder::explain_manager_silence(const ManagerFollower& manager, Time now) const {
+BusyCause BusyCauseFinder::explain_manager_silence(const Evidence& evidence, Time now) const {
   if (manager_wait_ && now - manager_wait_->first < kStallTimeout) return manager_wait_->second;
+  if (evidence.is_link_suspect) return BusyCause::kUnknown;
+  const ManagerFollower& manager = evidence.manager;
   const Time status_time = manager.get_status_time();
   // A stall of this process closes connections, and the statuses that follow it may have waited.
   if (status_time < stall_end_time_ + kStallTimeout && now < stall_end_time_ + kCreditTimeout)
@@ -91,7 +93,7 @@ std::optional<BusyCause> BusyCauseFinder::find_outage(const Evidence& evidence, 
   if (evidence.hardware_silence > evidence.tick + kStallTimeout) return BusyCause::kHardware;
   const ManagerFollower& manager = evidence.manager;
   if (!manager.is_connected() || now - manager.get_status_time() > kStallTimeout)
-    return explain_manager_silence(manager, now);
+    return explain_manager_silence(evidence, now);
   if (!evidence.is_resyncing) return std::nullopt;
   // A resync waits for every readout.
   const BusyCause bottleneck = manager.get_status().bottleneck;

@@ -23,6 +23,7 @@ class BusyCauseFinder {
     bool is_resyncing = false;
     Duration hardware_silence{};  ///< Since the hardware gave a reading; 0 for the generator.
     Duration sync_time{};         ///< For which the record has waited for the disk.
+    bool is_link_suspect = false;  ///< See Broadcaster.
   };
 
   /// Call it when this process begins to drive the run. `is_late` means that the run has waited for
@@ -40,7 +41,7 @@ class BusyCauseFinder {
  private:
   void handle_stall(Time now);
   std::optional<BusyCause> find_outage(const Evidence& evidence, Time now) const;
-  BusyCause explain_manager_silence(const ManagerFollower& manager, Time now) const;
+  BusyCause explain_manager_silence(const Evidence& evidence, Time now) const;
 
   std::optional<Time> late_begin_time_;
   TriggerOutage observed_outage_;  // At `late_begin_time_`.
