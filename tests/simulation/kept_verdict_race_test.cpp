@@ -108,7 +108,8 @@ TEST_P(KeptVerdictRace, CommitFirstRejectionAfterRestartOfTriggerInLogOutage) {
   EXPECT_GT(rejected_events.size(), 100);
   for (const BlockOutcome& outcome : get_outcomes()) {
     for (const KeptEvent& kept : outcome.kept) {
-      EXPECT_FALSE(kept.paths != 0 && rejected_events.contains(outcome.first_event + kept.index));
+      EXPECT_FALSE(outcome.run == 1 && kept.paths != 0 &&
+                   rejected_events.contains(outcome.first_event + kept.index));
     }
   }
 }

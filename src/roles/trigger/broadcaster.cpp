@@ -179,7 +179,9 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     is_awaiting_heartbeat_ |=
         link.limit && link.timeout_listening_time && !link.is_unresponsive && !link.down;
     required_count += link.down ? 0 : 1;
-    if (link.connected && link.limit && !link.down && listening_time_ - link.credit_listening_time > late_time) ++late_count;
+    if (link.connected && link.limit && !link.down &&
+        listening_time_ - link.credit_listening_time > late_time)
+      ++late_count;
     reconnecting_count += link.is_reconnecting && !link.down ? 1 : 0;
     if (!link.has_failed()) continue;
     if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
@@ -190,10 +192,11 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(Time now) {
     hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
     unresponsive_count += link.is_unresponsive ? 1 : 0;
   }
-  if (late_count > std::max<size_t>(required_count / 8, 1)) congestion_end_time_ = now + kMaxBackoff;
+  if (late_count > std::max<size_t>(required_count / 8, 1))
+    congestion_end_time_ = now + kMaxBackoff;
   // The silence of most readouts points to what they share.
-  is_link_suspect_ = unresponsive_count > std::max<size_t>(links_.size() / 2, 1) ||
-now < congestion_end_time_;
+  is_link_suspect_ =
+      unresponsive_count > std::max<size_t>(links_.size() / 2, 1) || now < congestion_end_time_;
   if (hold && is_link_suspect_) hold->cause = BusyCause::kReadout;
   if (hold) hold->are_readouts_reconnecting = 2 * reconnecting_count > required_count;
   return hold;

@@ -324,7 +324,7 @@ void Trigger::poll_device(Time now) {
            state.is_resync_requested || (!has_queried && broadcaster_.get_resync_count()),
        .hardware_silence = device_.is_software() ? 0ns : now - driver.get_reading_time(),
        .sync_time = recorder_.get_wait_time(now),
-.is_link_suspect = broadcaster_.is_link_suspect()},
+       .is_link_suspect = broadcaster_.is_link_suspect()},
       now);
   std::optional<EventNumber> limit;
   if (has_queried && credit.end_event)

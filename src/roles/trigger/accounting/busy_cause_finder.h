@@ -21,8 +21,8 @@ class BusyCauseFinder {
     std::optional<Broadcaster::Hold> hold;
     Duration tick;  ///< The longest interval between two calls that is not a delay.
     bool is_resyncing = false;
-    Duration hardware_silence{};  ///< Since the hardware gave a reading; 0 for the generator.
-    Duration sync_time{};         ///< For which the record has waited for the disk.
+    Duration hardware_silence{};   ///< Since the hardware gave a reading; 0 for the generator.
+    Duration sync_time{};          ///< For which the record has waited for the disk.
     bool is_link_suspect = false;  ///< See Broadcaster.
   };
 
