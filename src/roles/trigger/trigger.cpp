@@ -251,7 +251,9 @@ void Trigger::create_driver(Time now) {
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, evidence_, std::move(origin),
                                              run_.previous_incarnation == 0, now);
-  if (run_.previous_incarnation != 0) broadcaster_.mark_unsent(run_.unsent_event);
+  // `talvik restore-log` stops the run, and its ledger can lack the count of sent triggers.
+  if (run_.previous_incarnation != 0 && manager_.get_status().state != RunState::kDraining)
+    broadcaster_.mark_unsent(run_.unsent_event);
   run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns,
                               get_control().outage, now);
   poll_time_ = now;
