@@ -115,14 +115,11 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - Seen: a planned restart of filters or managers, and a filter's retirement, omit histogram fills.
 - Seen: a menu file without `plugin` switches to the built-in selection without a warning.
 - Seen: with `selection.exclusive`, `configure` or `apply` during a run starts a second worker beside the run's.
-- Seen: with `worker_threads`, forked children that abort, or `exit` in one slot, count against healthy events.
-- Seen: a stored event whose `select` crashed or timed out has no conditions version.
 - Seen: `talvik.list_runs` omits a transferred run without `run.json`, and the audit of a destination accepts a wrong `block_count`.
 - Seen: `outcomes` at a destination lists the holders from before a relocation. `read_events(stream=)` gives a stream's part there, but the whole event on the cluster.
 - Seen: `replay`, `export` and `dump` exit with 0 for `--first-event 200 --end-event 100`.
 - Seen: `subscribe` yields no event of a backlog, and then samples at a fifth of its rate for 5 s.
 - Seen: path names that are not UTF-8 make `/metrics` invalid, and merge in `summary`.
-- Seen: after its buffer is replaced, an XRootD server with all blocks gets `incomplete.json`.
 - `Run.read_outcome_chunks` ends after an error instead of continuing behind the gap. A histogram query beyond the last block is called complete.
 - The transfer reads timing flags from a trigger file without its committed checksum.
 - `log` drops notices with equal time, kind and code, and omits `--from-event` and `--duration`. An alarm's end can be filed under the next run.
@@ -152,7 +149,7 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - An etcd supervisor that dies between a promotion and the removal of its previous voter leaves a surplus voter, which raises the quorum.
 - A `mask` during an outage of the trigger node begins after the readout's highest fragment, which a wild number could put beyond a held trigger.
 - Seen: `ctl restart` of a source that keeps losing fragments still waited for complete events after 260 s.
-- A crash within `talvik format` can leave an `identity` without its disk id. `down FILE` may stop the managers before the readouts.
+- A crash within `talvik format` can leave an `identity` without its disk id.
 - A Python script behind a relative link does not find the modules beside its target.
 
 ### Guards and commands
@@ -165,13 +162,49 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - Seen: an installation lacks the `examples/` that its manual links to.
 - A menu of 1 MiB that repeats `0-65535` in a stream's `sources` would take minutes of an API thread.
 
+## Noted at babd64e6 and after
+
+### Could lose data
+- Seen: the trigger's disk was lost 10 s into an outage of the filters, and the times of all six luminosity blocks with it. A block's record is not copied while one of its events is undecided.
+- Seen: once `blocks/` has been moved away from a complete destination, its histograms cannot be read, although `records/` has them. After a retirement they are the only ones.
+- Seen: a server that is added after `raw/` has left the buffer gets `complete.json` without the raw files. `--allow-removed-files` then retires the run, and the server's audit fails.
+- Seen: in 5 of 12 random campaigns, all of which killed readouts, 19 to 231 missing fragments were not saved raw. Nobody compared that with the documented bound.
+- The transfer replaces a histogram file of smaller coverage before it checks that both have the same history.
+- A `.lost` mark stays beside a raw file that a later transfer has recovered, and hides a later loss of that file from a retirement.
+- The check for copies on two devices omits raw files.
+
+### Could give a wrong answer
+- Seen, and not repeated since 4ea8e87e: with a random path, a storage outage and a failover rejected 168 of 566 [kept events](bugs/second-selection-of-kept-event.md) if the filters restarted, and 3 of 520 if half of them were paused.
+- Seen: after a reload from 48 to 54 or 104 filters, `pool` in the status does not match the new groups, so the manager's slot credit may be wrong. A retired filter stays `dispatching`.
+- Seen: a restart of a readout or the trigger node during a control outage charges the rest of that outage to `unknown`.
+- Seen: `ctl restart` reports healthy sources although the `create` of a masked one has failed again. While that source is masked, no alarm showed the error.
+- Seen: after a power loss, `transfer --data` says that unpublished events "have no good copy". They transfer after the next start.
+- Seen once: `exit` in a helper thread of a slot flagged a healthy event.
+- A failing filter may also flag a backlog during an overload in which the oldest events are assigned first.
+- The crash handler resets itself, so after a library is overwritten, a second thread's crash could count against its event. It did not in 23 attempts.
+
+### Could stop or slow the cluster
+- Seen: with all etcd links at 2 Mbit/s and 30 kHz, elections stop commits for seconds; 4 Mbit/s suffices. With 60 ms of delay on all etcd links, nothing committed in 12 s.
+- Seen: after a large overrun, the readouts wait `source_timeout` for fragments that they have saved raw, which holds the trigger for about 4 s.
+- Seen: with `source_timeout = "2s"`, the exit that repeats a failed `create` gets the process's healthy sources declared down.
+- Seen: a source with a narrow counter that returns with a backlog causes a needless resync. Without trigger records, a link outage of 0.4 s cost a resync of 5 s, and 57 events without any source.
+- Seen: a step of `ctl restart` waits for the whole backlog of an earlier outage, so a drain of over 5 minutes would fail it.
+- Seen: just after a pause of 4 s of the only manager, `start --force` is refused with "no filter has loaded the selection".
+- Seen once: with a trigger link of 5 Mbit/s at 20 kHz, an outage of the managers of 15 s was all dead time.
+- After a crash without a spare worker, an event that a pool member has queued may wait for its whole `create`. Eight crashes did not show it.
+- A filter that is cut from the manager keeps lending its slots after `ctl drain` or its exclusion.
+- An open console keeps the Content-Security-Policy of its load, so it cannot follow a failover to a manager that has moved since.
+- `fetch_histograms` with a cluster file may wait 60 s for a hung manager that precedes the active one.
+- Seen: `check_promises.py --profile raw_tails` crashes without `+hardware`, and `--recheck` of a `pools` round uses the wrong rate.
+
 ## Never tested
 
 - Real systemd units, five etcd members under faults, etcd's real quota of 8 GiB, and an upgrade of several hosts during faults.
 - Monotonic clocks that drift or are suspended; power cuts on XFS and Btrfs.
 - Events near 1 GB; fragments that arrive seconds after a power loss; trigger types with a busy level.
 - The C++ reader used directly; `roots://`; an XRootD server that loses power.
-- Narrow hardware counters, a drifting hardware clock, cgroup limits, an overloaded etcd, and a backup that is restored across `upgrade finalize`.
+- A drifting clock with `add_triggers` sources, cgroup limits, and a backup that is restored across `upgrade finalize`.
+- Over 2^32 events or vetoes in one run; narrow counters of partial sources; a wrap of the veto counter while the trigger node is down; trigger hardware behind a slow link.
 
 ## Failing seeds
 
