@@ -54,6 +54,22 @@ std::optional<pid_t> find_certain_lock_holder(const fs::path& path) {
                                error.message()));
 }
 
+/// On a read-only file system, it opens an existing file for shared locks only.
+FileLock open_lock_file(const fs::path& path) try {
+  return FileLock(path);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::read_only_file_system) throw;
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) throw;
+  return FileLock(std::move(file));
+}
+
+bool acquire_sole_lock(FileLock& lock) {
+  if ((fcntl(lock.get_descriptor(), F_GETFL) & O_ACCMODE) != O_RDONLY)
+    return lock.set_mode(FileLock::Mode::kExclusive);
+  return lock.set_mode(FileLock::Mode::kShared) && !lock.find_holder();
+}
+
 std::set<pid_t> list_lock_holders() {
   std::set<pid_t> holders;
   std::ifstream locks("/proc/locks");
@@ -84,12 +100,13 @@ bool has_lock_on_path(const fs::path& process_directory, const std::string& path
 
 }  // namespace
 
-FileLock lock_data_directory(const fs::path& directory) {
+FileLock lock_data_directory(const fs::path& directory, bool allows_read_only) {
   std::string cause;
   try {
     create_durable_directories(directory);
-    FileLock lock(directory / kLauncherLockName);
-    if (lock.set_mode(FileLock::Mode::kExclusive)) return lock;
+    const fs::path path = directory / kLauncherLockName;
+    FileLock lock = allows_read_only ? open_lock_file(path) : FileLock(path);
+    if (acquire_sole_lock(lock)) return lock;
     cause = fmt::format("it is in use by process {}", find_launcher(directory).value_or(0));
   } catch (const std::system_error& error) {
     cause = error.code().message();
@@ -146,7 +163,7 @@ DirectoryState get_directory_state(const fs::path& directory) {
 }
 
 FileLock open_run_lock(const fs::path& directory) {
-  const FileLock lock(directory / "run.lock");
+  const FileLock lock = open_lock_file(directory / "run.lock");
   // A readout gets its buffer as kInheritedDescriptor.
   FileDescriptor file(fcntl(lock.get_descriptor(), F_DUPFD_CLOEXEC, kInheritedDescriptor + 1));
   check_system_call(static_cast<bool>(file), "fcntl(F_DUPFD_CLOEXEC)");
@@ -154,6 +171,17 @@ FileLock open_run_lock(const fs::path& directory) {
 }
 
 fs::path get_log_directory(const fs::path& directory) { return directory / "logs"; }
+
+fs::path prepare_log_file(const fs::path& path, Console& console) {
+  std::error_code error;
+  fs::create_directory(path.parent_path(), error);
+  if (!error && FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644)))
+    return path;
+  if ((error ? error.value() : errno) != EROFS) return path;  // The caller's open names the error.
+  console.print_message(
+      fmt::format("{} is on a read-only file system, so that log is discarded", path.string()));
+  return kDiscardedLogPath;
+}
 
 fs::path get_cluster_file_path(const fs::path& directory) { return directory / "cluster.toml"; }
 

@@ -2,12 +2,14 @@
 
 #include "base/file_lock.h"
 #include "config/config.h"
+#include "deploy/console.h"
 
 namespace talvik {
 
 /// Creates `directory` and locks it for this process until the result is closed.
-/// Throws InputError if it is not writable or another launcher holds it.
-FileLock lock_data_directory(const std::filesystem::path& directory);
+/// Throws InputError if another launcher holds it, or if it is not writable. With
+/// `allows_read_only`, a directory that a launcher has used may be on a read-only file system.
+FileLock lock_data_directory(const std::filesystem::path& directory, bool allows_read_only = false);
 
 /// Returns the launcher that holds the lock of `directory`. Throws InputError if that is unknown.
 std::optional<pid_t> find_launcher(const std::filesystem::path& directory);
@@ -35,6 +37,10 @@ enum class DirectoryState : uint8_t {
 DirectoryState get_directory_state(const std::filesystem::path& directory);
 
 std::filesystem::path get_log_directory(const std::filesystem::path& directory);
+inline constexpr const char* kDiscardedLogPath = "/dev/null";
+/// Creates the log at `path` and returns that path, or kDiscardedLogPath on a read-only file
+/// system.
+std::filesystem::path prepare_log_file(const std::filesystem::path& path, Console& console);
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
 
 /// Returns the cluster whose data is in `directory`, or nothing if it holds no data. Throws

@@ -131,7 +131,9 @@ Deployment deploy_hosts(const Config& cluster, const std::filesystem::path& file
   for (const HostConfig& host : hosts) deployment.addresses.insert(host.address);
   check_resources(cluster, deployment.nodes, acquire_host_limits());
   check_node_requirements(cluster, deployment.nodes);
-  deployment.lock = lock_data_directory(directory);
+  // A storage node on a read-only disk still hands over its copies.
+  deployment.lock = lock_data_directory(
+      directory, std::ranges::count(deployment.nodes, Role::kStorage, &NodeId::role) > 0);
   check_ports(deployment);
   // The nodes read a copy, so that an edit of `file` does not reach only those that restart.
   if (is_cluster_file(file, directory)) return deployment;

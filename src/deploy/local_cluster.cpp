@@ -112,10 +112,11 @@ bool LocalCluster::start_node(NodeId node) {
   ProcessEnvironment environment = get_environment_ ? get_environment_(node) : ProcessEnvironment{};
   const int run_lock =
       node.role == Role::kReadout ? processes_.get_run_lock().get_descriptor() : -1;
+  const std::filesystem::path log_path = prepare_log_file(get_log_path(node), console_);
   SpawnOptions options{.arguments = {"node", std::string(get_role_name(node.role)), "--config",
-                                     get_cluster_file_path(directory), "--log", get_log_path(node)},
+                                     get_cluster_file_path(directory)},
                        .environment = std::move(environment.variables),
-                       .log_path = get_log_path(node),
+                       .log_path = log_path,
                        .prepare = [descriptor = environment.network_namespace, run_lock,
                                    scheduling = scheduling_.get_scheduling(node)] {
                          apply_scheduling(scheduling);
@@ -123,6 +124,7 @@ bool LocalCluster::start_node(NodeId node) {
                                 (descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0);
                        }};
   std::vector<std::string>& arguments = options.arguments;
+  if (log_path != kDiscardedLogPath) arguments.insert(arguments.end(), {"--log", log_path});
   if (node.role == Role::kReadout || node.role == Role::kTrigger)
     arguments.push_back(fmt::format("--create-error-status={}", kCreateErrorStatus));
   if (node.role == Role::kReadout) {
@@ -133,7 +135,6 @@ bool LocalCluster::start_node(NodeId node) {
     arguments.emplace_back("--fragment-faults");
   arguments.insert(arguments.end(), {"--id", std::to_string(node.index)});
   try {
-    std::filesystem::create_directory(get_log_directory(directory));
     processes_.start(node, options);
   } catch (const std::system_error& error) {
     // An exception would end the launcher, and with it the nodes that hold fragments.

@@ -51,9 +51,9 @@ Deployment deploy_service(const Config& config, const ServiceOptions& options, C
 }
 
 /// Releases the terminal or pipes of `talvik up`, then tells that process that the nodes are up.
-void detach_supervisor(const Deployment& deployment, int ready_pipe) {
+void detach_supervisor(const Deployment& deployment, Console& console, int ready_pipe) {
   const std::filesystem::path log_path =
-      get_log_directory(deployment.data_directory) / "launcher.log";
+      prepare_log_file(get_log_directory(deployment.data_directory) / "launcher.log", console);
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   check_system_call(log && null_device, "open " + log_path.string());
@@ -87,7 +87,7 @@ int run_supervisor(const Config& config, const ServiceOptions& options, int read
   console.print_message("cluster file: " +
                         get_cluster_file_path(deployment.data_directory).string());
   return keep_nodes_on_failure(console, [&] {
-    if (ready_pipe >= 0) detach_supervisor(deployment, ready_pipe);
+    if (ready_pipe >= 0) detach_supervisor(deployment, console, ready_pipe);
     return supervisor.supervise_nodes();
   });
 }

@@ -3,7 +3,6 @@
 import contextlib
 
 from harness import wait_until
-from namespaces import run_tool
 
 # The long timeouts keep a loaded machine from causing elections and failovers.
 STABLE_SETTINGS = {"trigger.duration": None, "storage.segment_max_age": "1s",
@@ -41,13 +40,6 @@ class HostGroup:
         return next((process_id for process_id, arguments in self.cluster.find_processes().items()
                      if arguments[1:2] == ["up"] and self.tables[index]["address"] in arguments),
                     None)
-
-
-def mount_directory(source, mount_point):
-    """Mounts `source` like a disk. The caller needs the fixture `mounts`."""
-    for directory in (source, mount_point):
-        directory.mkdir(exist_ok=True)
-    run_tool("mount", "--bind", source, mount_point, check=True)
 
 
 def becomes_true(predicate, timeout_s):
