@@ -63,6 +63,8 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [slot-pools](slot-pools.md): Who builds, who selects, and who reports
 - [pool-faults](pool-faults.md): Faults within a slot pool
 - [whole-farm-on-machines](whole-farm-on-machines.md): Slot pools on separate machines
+- [request-rate-limit](request-rate-limit.md): Keeping 100 kHz with 400 readouts: block size, builders and hand-overs
+- [whole-topology-table](whole-topology-table.md): Where the time goes with 400 readouts and 1,500 filters
 - [aggregators](aggregators.md): Relays that took the filters' connections off the manager, and their removal
 
 ## Scheduling

@@ -26,7 +26,8 @@ struct PoolLayout {
 struct SlotOffer {
   static constexpr MessageType kType = MessageType::kSlotOffer;
   uint16_t slot_count = 0;  ///< Busy ones included.
-  TALVIK_FIELDS(slot_count)
+  bool may_lend = true;     ///< Of its PoolLayout. Otherwise it is not the dispatcher either.
+  TALVIK_FIELDS(slot_count, may_lend)
 };
 
 /// A filter answers another one with a SlotOffer, and a manager with a FilterStatus.
@@ -59,7 +60,9 @@ struct SlotDemand {
   uint64_t grant_sequence = 0;         ///< Of the last SlotGrant that it includes.
   std::vector<WaitingEvents> waiting;  ///< Oldest first.
   std::vector<SlotUse> filters;
-  TALVIK_FIELDS(grant_sequence, waiting, filters)
+  /// The time of its events' hand-overs, in percent of their time in the slots.
+  uint8_t transit_percent = 0;
+  TALVIK_FIELDS(grant_sequence, waiting, filters, transit_percent)
 };
 
 /// Dispatcher to builder: it may send one event to each element of `filters`.
@@ -99,8 +102,9 @@ struct SelectionResult {
   bool error = false;
   std::string conditions_version;
   Bytes fills;
+  Duration hold_time{};  ///< From the arrival of the task to its verdict.
   TALVIK_FIELDS(id, is_refused, selection_time, fired_paths, products, error, conditions_version,
-                fills)
+                fills, hold_time)
 };
 
 }  // namespace talvik

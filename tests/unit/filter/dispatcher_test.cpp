@@ -56,6 +56,11 @@ TEST_F(DispatcherTest, grant_spare_events_only_from_long_queue) {
   EXPECT_THAT(dispatcher.grant_slots()[0].filters, ElementsAre(0, 1, 2));
 }
 
+TEST_F(DispatcherTest, grant_further_events_for_those_in_transit) {
+  dispatcher.handle_demand(0, {0, {{0, 3}}, {{0, 2, 2}, {1, 2, 2}, {2, 2, 2}}, 50});
+  EXPECT_THAT(dispatcher.grant_slots()[0].filters, ElementsAre(1, 2));
+}
+
 TEST_F(DispatcherTest, grant_no_slot_that_the_builder_cannot_use) {
   dispatcher.handle_demand(0, {0, {{0, 100}}, {{0, 0, 0}, {1, 0, 0}}});
   EXPECT_THAT(dispatcher.grant_slots(), IsEmpty());

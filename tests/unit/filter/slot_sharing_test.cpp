@@ -75,7 +75,7 @@ class SlotBorrowerTest : public SlotSharingTest {
   }
 
   SelectionTask send_event(uint16_t filter) {
-    borrower.use_slots({&filter, 1});
+    borrower.use_slots({&filter, 1}, {});
     return transport.take_messages<SelectionTask>().at(0);
   }
 
@@ -129,7 +129,7 @@ TEST_F(SlotBorrowerTest, end_no_event_that_an_own_slot_still_reads) {
   submit_events(10, 1);
   const SelectionTask task = send_event(1);
   borrower.recall_events(1, true);
-  borrower.use_slots(std::array<uint16_t, 1>{0});
+  borrower.use_slots(std::array<uint16_t, 1>{0}, {});
   answer_task(1, task);
   EXPECT_THAT(verdicts, IsEmpty());
   selection.end_job(0);
@@ -179,6 +179,32 @@ TEST_F(SlotBorrowerTest, refuse_malformed_verdict) {
   EXPECT_FALSE(borrower.handle_result(1, {.id = task.id, .fired_paths = {3, 2}}, {}));
   EXPECT_FALSE(borrower.handle_result(1, {.id = task.id, .products = {1}}, {}));
   EXPECT_THAT(verdicts, IsEmpty());
+}
+
+TEST_F(SlotBorrowerTest, report_transit_time_without_the_wait_in_the_lender) {
+  submit_events(10, 1);
+  ASSERT_TRUE(borrower.handle_result(
+      1, {.id = send_event(1).id, .selection_time = 80ms, .hold_time = 100ms}, Time(141ms)));
+  EXPECT_EQ(borrower.create_demand().transit_percent, 51);
+}
+
+TEST_F(SlotBorrowerTest, extend_timeout_while_hand_overs_are_slow) {
+  const auto get_check_interval = [&] {
+    peers.check_peers([](const auto&) { return false; }, {});
+    return to_seconds(peers.get_check_time() - Time{});
+  };
+  EXPECT_NEAR(get_check_interval(), 0.03, 1e-6);
+  peers.add_hand_over(100ms, 80ms);
+  EXPECT_NEAR(get_check_interval(), 0.1, 1e-6);
+}
+
+TEST_F(SlotBorrowerTest, choose_no_drained_filter_as_dispatcher) {
+  const std::span<const PoolPeers::Peer> members = peers.get_peers();
+  for (const PoolPeers::Peer& member : members) {
+    EXPECT_EQ(peers.get_dispatcher().filter, member.filter);
+    peers.set_may_lend(member.filter, false);
+  }
+  EXPECT_EQ(peers.get_dispatcher().filter, peers.get_self());
 }
 
 TEST_F(SlotBorrowerTest, probe_whole_pool_once_one_filter_is_late) {

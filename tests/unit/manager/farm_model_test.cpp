@@ -231,6 +231,28 @@ TEST_F(FarmModelTest, add_cold_filter_for_busy_links_but_not_for_contention) {
   EXPECT_TRUE(chooses_preferred_filter(400ms));
 }
 
+TEST_F(FarmModelTest, spread_large_blocks_over_builders_other_than_the_dispatcher) {
+  filters.set_size(1500);
+  for (uint16_t filter = 0; filter < 50; ++filter)
+    filters.handle_status(filter, {.slot_count = kSlotCount, .byte_credits = 1 << 30, .pool = 0},
+                          now);
+  const auto list_builders = [&](uint64_t byte_count) {
+    std::set<uint16_t> builders;
+    for (int index = 0; index < 20; ++index, now += 50ms) {
+      const uint16_t builder = filters.choose_builder(std::nullopt, now).value();
+      filters.handle_assignment(builder, {.events = {0, 100}, .estimated_bytes = byte_count}, 2ms,
+                                now);
+      if (index > 0) builders.insert(builder);
+    }
+    return builders;
+  };
+  const uint16_t dispatcher = filters.get_pools().get_members(0).front();
+  EXPECT_EQ(list_builders(500'000), std::set{dispatcher});
+  const std::set<uint16_t> builders = list_builders(10'000'000);
+  EXPECT_EQ(builders.size(), 5);
+  EXPECT_FALSE(builders.contains(dispatcher));
+}
+
 TEST_F(FarmModelTest, lengthen_report_interval_for_queue_but_not_for_distance) {
   model.add_round_trip(20ms, now);
   model.set_message_cost(10us, 2, false);

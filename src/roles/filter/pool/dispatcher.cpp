@@ -107,16 +107,21 @@ double Dispatcher::get_excess_time(uint16_t filter) const {
 
 // Slow filters come last. The builder's own slots need no transfer. A spare event saves a slot the
 // idle time between two events, but waits for one of that filter's few slots. So each is sent only
-// if the queue is as long as that wait: one event for each filter.
+// if the queue is as long as that wait: one event for each filter. Events on their way occupy no
+// slot, so their mean number needs no queue.
 const SlotUse* Dispatcher::choose_filter(uint16_t builder, size_t waiting_count) const {
-  const std::vector<SlotUse>& filters = builders_.at(builder).demand.filters;
+  const SlotDemand& demand = builders_.at(builder).demand;
+  const std::vector<SlotUse>& filters = demand.filters;
   const auto max_spare_count = static_cast<int>(
       std::min<size_t>((waiting_count - 1) / std::max<size_t>(filters.size(), 1), INT16_MAX));
   const SlotUse* best = nullptr;
   std::tuple<bool, double, int> best_rank;
   for (const SlotUse& use : filters) {
     const int free_count = use.slot_count - filters_[use.filter].used_count;
-    if (free_count + std::min(max_spare_count, (use.slot_count + 1) / 2) <= 0) continue;
+    const int transit_count =
+        use.filter == builder ? 0 : use.slot_count * demand.transit_percent / 100;
+    if (free_count + transit_count + std::min(max_spare_count, (use.slot_count + 1) / 2) <= 0)
+      continue;
     const double excess_time = get_excess_time(use.filter);
     if (use.filter == builder && free_count > 0 && excess_time == 0) return &use;
     const std::tuple rank(free_count <= 0, excess_time, -free_count);

@@ -26,6 +26,7 @@ PoolMember::PoolMember(const FilterSettings& settings, uint16_t self, uint64_t s
 
 void PoolMember::handle_layout(const PoolLayout& layout) {
   lender_.set_may_lend(layout.may_lend);
+  peers_.set_may_lend(peers_.get_self(), layout.may_lend);
   transport_.set_dialed_filters(layout.lower_filters);
 }
 
@@ -63,6 +64,7 @@ bool PoolMember::handle_message(const Frame& frame, Time now) {
   };
   const auto handle_offer = [&](const SlotOffer& offer) {
     peers_.set_slot_count(filter, offer.slot_count);
+    peers_.set_may_lend(filter, offer.may_lend);
   };
   const auto handle_probe = [&](const PoolProbe&) {
     transport_.send(frame.peer, offer_);
@@ -73,14 +75,14 @@ bool PoolMember::handle_message(const Frame& frame, Time now) {
          dispatch_message<SelectionResult>(frame, handle_result) ||
          dispatch_message<SlotDemand>(frame, handle_demand) ||
          dispatch_message<SlotGrant>(
-             frame, [&](const SlotGrant& grant) { handle_grant(filter, grant); }) ||
+             frame, [&](const SlotGrant& grant) { handle_grant(filter, grant, now); }) ||
          dispatch_message<SlotOffer>(frame, handle_offer) ||
          dispatch_message<PoolProbe>(frame, handle_probe);
 }
 
-void PoolMember::handle_grant(uint16_t dispatcher, const SlotGrant& grant) {
+void PoolMember::handle_grant(uint16_t dispatcher, const SlotGrant& grant, Time now) {
   peers_.find_peer(dispatcher)->grant_sequence = grant.sequence;
-  borrower_.use_slots(grant.filters);
+  borrower_.use_slots(grant.filters, now);
 }
 
 Time PoolMember::advance(bool needs_memory, Time now) {
@@ -95,7 +97,7 @@ Time PoolMember::advance(bool needs_memory, Time now) {
   borrower_.advance(now);
   send_demand();
   for (const auto& [builder, grant] : dispatcher_.grant_slots()) {
-    builder == peers_.get_self() ? handle_grant(builder, grant)
+    builder == peers_.get_self() ? handle_grant(builder, grant, now)
                                  : transport_.send({Role::kFilter, builder}, grant);
   }
   send_demand();
@@ -104,7 +106,8 @@ Time PoolMember::advance(bool needs_memory, Time now) {
 }
 
 void PoolMember::send_offers(uint16_t slot_count) {
-  if (std::exchange(offer_.slot_count, slot_count) == slot_count) return;
+  if (offer_.slot_count == slot_count && offer_.may_lend == may_lend()) return;
+  offer_ = {slot_count, may_lend()};
   for (const PoolPeers::Peer& peer : peers_.get_peers()) {
     if (peer.filter != peers_.get_self()) transport_.send({Role::kFilter, peer.filter}, offer_);
   }

@@ -36,7 +36,7 @@ class PoolMember {
   void send_offers(uint16_t slot_count);
   void check_peers(Time now);
   void send_demand();
-  void handle_grant(uint16_t dispatcher, const SlotGrant& grant);
+  void handle_grant(uint16_t dispatcher, const SlotGrant& grant, Time now);
 
   Transport& transport_;
   SelectionPool& selection_;

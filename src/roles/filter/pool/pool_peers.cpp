@@ -8,6 +8,8 @@
 namespace talvik {
 namespace {
 
+constexpr double kTransitsPerTimeout = 3;
+
 auto find_position(std::vector<PoolPeers::Peer>& peers, uint16_t filter) {
   return std::ranges::lower_bound(peers, get_spread_position(filter), {}, [](const auto& peer) {
     return get_spread_position(peer.filter);
@@ -17,10 +19,7 @@ auto find_position(std::vector<PoolPeers::Peer>& peers, uint16_t filter) {
 }  // namespace
 
 PoolPeers::PoolPeers(uint16_t self, Duration timeout, Transport& transport)
-    : self_(self),
-      check_interval_(timeout / kChecksPerTimeout),
-      transport_(transport),
-      peers_{{self}} {}
+    : self_(self), min_timeout_(timeout), transport_(transport), peers_{{self}} {}
 
 void PoolPeers::add_peer(uint16_t filter) {
   peers_.insert(find_position(peers_, filter), {filter});
@@ -46,9 +45,28 @@ void PoolPeers::set_slot_count(uint16_t filter, uint16_t slot_count) {
   if (std::exchange(find_peer(filter)->slot_count, slot_count) != slot_count) handle_change();
 }
 
+void PoolPeers::set_may_lend(uint16_t filter, bool may_lend) {
+  if (std::exchange(find_peer(filter)->may_lend, may_lend) != may_lend) handle_change();
+}
+
+// The limit keeps a pause of one filter from extending the timeout of the others for long.
+void PoolPeers::add_hand_over(Duration transit_time, Duration selection_time) {
+  transit_seconds_.add_sample(to_seconds(std::clamp(transit_time, 0ns, 2 * min_timeout_)));
+  selection_seconds_.add_sample(to_seconds(selection_time));
+}
+
+uint8_t PoolPeers::get_transit_percent() const {
+  const double share =
+      transit_seconds_.get_value() / std::max(selection_seconds_.get_value(), 1e-6);
+  return static_cast<uint8_t>(100 * std::min(share, 1.0));
+}
+
 std::vector<uint16_t> PoolPeers::check_peers(const std::function<bool(const Peer&)>& is_awaited,
                                              Time now) {
-  check_time_ = now + check_interval_;
+  const Duration interval =
+      std::max(min_timeout_, from_seconds(kTransitsPerTimeout * transit_seconds_.get_value())) /
+      kChecksPerTimeout;
+  check_time_ = now + interval;
   std::vector<uint16_t> silent_filters;
   bool has_new_late_peer = false;
   for (Peer& peer : peers_) {
@@ -61,7 +79,7 @@ std::vector<uint16_t> PoolPeers::check_peers(const std::function<bool(const Peer
     }
     // The probe may be behind a large event on a slow link.
     const NodeId node{Role::kFilter, peer.filter};
-    if (transport_.get_payload_progress_time(node, now) > now - check_interval_) continue;
+    if (transport_.get_payload_progress_time(node, now) > now - interval) continue;
     has_new_late_peer |= ++count == kProbeCheckCount + 1;
     if (count < kSilentCheckCount) continue;
     spdlog::info("filter={} is silent with event_count={}", peer.filter, peer.used_count);
@@ -82,7 +100,9 @@ void PoolPeers::send_probe(Peer& peer) {
 }
 
 const PoolPeers::Peer& PoolPeers::get_dispatcher() const {
-  return *std::ranges::find(peers_, false, &Peer::is_late);
+  const auto peer = std::ranges::find_if(
+      peers_, [](const Peer& other) { return other.may_lend && !other.is_late(); });
+  return peer != peers_.end() ? *peer : *std::ranges::find(peers_, self_, &Peer::filter);
 }
 
 std::optional<uint16_t> PoolPeers::get_pool() const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/moving_average.h"
 #include "wire/pool_messages.h"
 
 namespace talvik {
@@ -16,6 +17,7 @@ class PoolPeers {
     uint16_t used_count = 0;      ///< The events of this filter that it holds.
     uint64_t grant_sequence = 0;  ///< Of its latest SlotGrant.
     int missed_check_count = 0;
+    bool may_lend = true;
 
     /// Its answer to a probe is overdue. It gets no further events, and is not the dispatcher.
     bool is_late() const { return missed_check_count > kProbeCheckCount; }
@@ -23,7 +25,8 @@ class PoolPeers {
   };
 
   /// Without a message, an awaited peer gets a probe after 2/3 of `timeout`, is late after
-  /// `timeout`, and is silent after twice that.
+  /// `timeout`, and is silent after twice that. Slow hand-overs extend `timeout`, since a probe
+  /// shares their queues.
   PoolPeers(uint16_t self, Duration timeout, Transport& transport);
 
   void add_peer(uint16_t filter);
@@ -31,6 +34,12 @@ class PoolPeers {
   /// Call it for each message of `filter`.
   void handle_contact(uint16_t filter);
   void set_slot_count(uint16_t filter, uint16_t slot_count);
+  void set_may_lend(uint16_t filter, bool may_lend);
+  /// A task and its result were on their way for `transit_time`, and its selection took
+  /// `selection_time`.
+  void add_hand_over(Duration transit_time, Duration selection_time);
+  /// See SlotDemand.
+  uint8_t get_transit_percent() const;
   /// Probes the peers for which `is_awaited` is true, and all others once one of those is late.
   /// Returns the peers that have become silent.
   std::vector<uint16_t> check_peers(const std::function<bool(const Peer&)>& is_awaited, Time now);
@@ -40,7 +49,7 @@ class PoolPeers {
   Peer* find_peer(uint16_t filter);
   /// In the order of get_spread_position.
   std::span<const Peer> get_peers() const { return peers_; }
-  /// The first one that is not late.
+  /// The first one that may lend and is not late, or else this filter.
   const Peer& get_dispatcher() const;
   /// Increases whenever a peer's usable slots, or the dispatcher, may have changed.
   uint64_t get_version() const { return version_; }
@@ -55,11 +64,15 @@ class PoolPeers {
   static constexpr int kProbeCheckCount = kChecksPerTimeout - 1;
   static constexpr int kSilentCheckCount = 2 * kChecksPerTimeout;
 
+  static constexpr double kHandOverWindow = 128;
+
   void send_probe(Peer& peer);
   void handle_change();
 
   uint16_t self_;
-  Duration check_interval_;
+  Duration min_timeout_;
+  MovingAverage transit_seconds_{kHandOverWindow};
+  MovingAverage selection_seconds_{kHandOverWindow};
   Transport& transport_;
   std::vector<Peer> peers_;
   Time check_time_;

@@ -12,7 +12,8 @@ constexpr size_t kMaxCopiedEventSize = 32 << 10;
 constexpr int kMaxRefusalCount = 3;
 
 bool is_well_formed(const SelectionResult& result) {
-  return result.selection_time >= 0ns && is_valid_path_list(result.fired_paths, 0, kMaxPathCount) &&
+  return result.selection_time >= 0ns && result.hold_time >= 0ns &&
+         is_valid_path_list(result.fired_paths, 0, kMaxPathCount) &&
          (result.products.empty() || parse_products(result.products)) &&
          (result.conditions_version.empty() ||
           is_valid_conditions_version(result.conditions_version));
@@ -72,17 +73,17 @@ std::optional<uint16_t> SlotBorrower::find_oldest_slot_owner() const {
   return oldest ? std::optional(oldest->second) : std::nullopt;
 }
 
-void SlotBorrower::use_slots(std::span<const uint16_t> filters) {
+void SlotBorrower::use_slots(std::span<const uint16_t> filters, Time now) {
   is_changed_ = true;
   for (const uint16_t filter : filters) {
     PoolPeers::Peer* peer = peers_.find_peer(filter);
     if (!waiting_jobs_.empty() && peer != nullptr && peer->count_usable_slots() > 0)
-      start_event(*peer);
+      start_event(*peer, now);
   }
 }
 
 // Starts the oldest waiting event.
-void SlotBorrower::start_event(PoolPeers::Peer& peer) {
+void SlotBorrower::start_event(PoolPeers::Peer& peer, Time now) {
   const JobId id = waiting_jobs_.begin()->second;
   Job& job = jobs_.at(id);
   const uint32_t index = job.waiting_indices.front();
@@ -91,7 +92,7 @@ void SlotBorrower::start_event(PoolPeers::Peer& peer) {
   --waiting_count_;
   if (peer.filter == peers_.get_self()) return start_local_event(id, job, index);
   ++peer.used_count;
-  send_task(id, job, index, peer.filter);
+  send_task(id, job, index, peer.filter, now);
 }
 
 void SlotBorrower::start_local_event(JobId id, Job& job, uint32_t index) {
@@ -105,7 +106,7 @@ void SlotBorrower::start_local_event(JobId id, Job& job, uint32_t index) {
   });
 }
 
-void SlotBorrower::send_task(JobId id, Job& job, uint32_t index, uint16_t filter) {
+void SlotBorrower::send_task(JobId id, Job& job, uint32_t index, uint16_t filter, Time now) {
   const SelectionJob& request = job.request;
   const ByteView memory = selection_.get_event_memory();
   const auto* table = reinterpret_cast<const FragmentLocation*>(&memory[request.table_offset]);
@@ -119,7 +120,7 @@ void SlotBorrower::send_task(JobId id, Job& job, uint32_t index, uint16_t filter
   event.lenders.push_back(filter);
   event.state = Event::kRemote;
   event.task = ++last_task_;
-  tasks_[last_task_] = {id, index, filter};
+  tasks_[last_task_] = {id, index, filter, now};
   const SelectionTask task{
       .id = last_task_,
       .run = request.run,
@@ -148,6 +149,7 @@ bool SlotBorrower::handle_result(uint16_t filter, SelectionResult result, Time n
     requeue_event(result.id, task, true);
     return true;
   }
+  peers_.add_hand_over(now - task.send_time - result.hold_time, result.selection_time);
   const auto job = jobs_.find(task.job);
   if (job == jobs_.end()) return true;
   // An own slot reads the block's memory until it ends, so the event must wait for that verdict.
@@ -224,12 +226,13 @@ void SlotBorrower::advance(Time now) {
     }
   }
   while (!waiting_jobs_.empty() && peers_.get_usable_slot_count() == 0)
-    start_event(*peers_.find_peer(peers_.get_self()));
+    start_event(*peers_.find_peer(peers_.get_self()), now);
 }
 
 SlotDemand SlotBorrower::create_demand() {
   is_changed_ = !cancelled_jobs_.empty();
   SlotDemand demand{peers_.get_dispatcher().grant_sequence};
+  demand.transit_percent = peers_.get_transit_percent();
   demand.waiting.reserve(waiting_jobs_.size());
   for (const auto& [first_event, id] : waiting_jobs_) {
     demand.waiting.push_back(

@@ -33,7 +33,7 @@ class SlotBorrower {
   /// The slots that its events can occupy now.
   uint32_t get_slot_count() const;
 
-  void use_slots(std::span<const uint16_t> filters);
+  void use_slots(std::span<const uint16_t> filters, Time now);
   /// Returns false if `result` is malformed.
   [[nodiscard]] bool handle_result(uint16_t filter, SelectionResult result, Time now);
   /// The events that `filter` holds wait again. While `is_connected`, its verdicts still count. If
@@ -76,11 +76,12 @@ class SlotBorrower {
     JobId job = 0;
     uint32_t index = 0;
     uint16_t filter = 0;
+    Time send_time;
   };
 
-  void start_event(PoolPeers::Peer& peer);
+  void start_event(PoolPeers::Peer& peer, Time now);
   void start_local_event(JobId id, Job& job, uint32_t index);
-  void send_task(JobId id, Job& job, uint32_t index, uint16_t filter);
+  void send_task(JobId id, Job& job, uint32_t index, uint16_t filter, Time now);
   void requeue_event(uint64_t task_id, const Task& task, bool is_refused);
   void end_event(JobId id, const EventResult& result, uint16_t filter, Time now);
   void remove_waiting_job(JobId id);

@@ -60,8 +60,8 @@ void SlotLender::handle_task(uint16_t builder, const SelectionTask& task, const 
     return send_refusal(builder, task.id, now);
   }
   ++guest_count_;
-  const auto send_result = [this, builder, id = task.id, extent](const EventResult& result,
-                                                                 Time time) {
+  const auto send_result = [this, builder, id = task.id, extent, now](const EventResult& result,
+                                                                      Time time) {
     --guest_count_;
     memory_.release_guest(extent);
     if (result.is_abandoned) return send_refusal(builder, id, time);
@@ -69,7 +69,7 @@ void SlotLender::handle_task(uint16_t builder, const SelectionTask& task, const 
     transport_.send(
         {Role::kFilter, builder},
         SelectionResult{id, false, result.selection_time, verdict.fired_paths, verdict.products,
-                        verdict.error, verdict.conditions_version, verdict.fills});
+                        verdict.error, verdict.conditions_version, verdict.fills, time - now});
   };
   slots_.submit_event({.run = task.run,
                        .first_event = task.event,

@@ -160,9 +160,9 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
         EventInterval{first_event, source_position_.first}.count_events();
     const uint64_t undelivered_size =
         std::min<uint64_t>(get_block_size(*filter, -fill_time), kMaxUndeliveredBlockEvents);
-    size =
-        std::min<uint64_t>(size, std::max({delivered_count, undelivered_size,
-                                           static_cast<uint64_t>(model.get_readout_block_size())}));
+    size = std::min<uint64_t>(
+        size, std::max({delivered_count, undelivered_size,
+                        static_cast<uint64_t>(model.get_readout_block_size(target))}));
   }
   if (!backlog_.has_room(share, size, target)) return kNever;
   const EventNumber full_end = first_event + size;

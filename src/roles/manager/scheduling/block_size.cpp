@@ -25,6 +25,10 @@ constexpr double kMaxPooledSlotShare = 0.125;
 constexpr double kPooledRequestShare = 0.25;
 // The requests a second that each readout gets at most from the builders of pools.
 constexpr double kPooledRequestRate = 6000;
+// RequestRateLimit enlarges a block up to these sizes. Beyond them, the slots idle between blocks,
+// and a response needs further packets.
+constexpr double kMaxLimitedSlotShare = 0.5;
+constexpr double kMaxLimitedResponseBytes = 64e3;
 
 }  // namespace
 
@@ -87,11 +91,17 @@ double FarmModel::get_min_block_size(const BlockTarget& target) const {
       std::max(event_load / kBlockMessageLoad,
                event_rate_.get_value() /
                    (target.filter_count > 1 ? kPooledRequestRate : kNegligibleRequestRate));
+  return std::max({std::min<double>(cheap_size, target.slot_count),
+                   event_load / kMaxBlockMessageLoad, get_readout_block_size(target)});
+}
+
+double FarmModel::get_readout_block_size(const BlockTarget& target) const {
   const double max_queue_size =
       target.slot_count * to_seconds(get_max_queue_time()) / target.selection.get_mean();
-  return std::max({std::min<double>(cheap_size, target.slot_count),
-                   event_load / kMaxBlockMessageLoad,
-                   std::min(readout_block_size_, max_queue_size)});
+  return std::max(std::min(readout_block_size_, max_queue_size),
+                  std::min({event_rate_.get_value() / request_rate_limit_.get_value(),
+                            kMaxLimitedSlotShare * target.slot_count,
+                            kMaxLimitedResponseBytes / fragment_bytes_}));
 }
 
 // The largest block whose transfer takes at most `budget` longer than that of a single event.

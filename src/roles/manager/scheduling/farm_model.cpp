@@ -64,10 +64,20 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const B
   if (report_age) {
     unqueued_report_seconds_.add_sample(to_seconds(*report_age - times.total) + unqueued_seconds);
   }
+  update_request_rate_limit(event_count, now);
   const double report_seconds =
       std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
   build_window_.add_build(event_count, times.total, unbuilt, report_seconds + get_queue_allowance(),
                           now);
+}
+
+void FarmModel::update_request_rate_limit(uint32_t event_count, Time now) {
+  block_events_.add_sample(event_count);
+  const double queue_seconds =
+      to_seconds(get_build_time()) -
+      farm_cost_.get_seconds(block_events_.get_value() * event_bytes_.get_value());
+  request_rate_limit_.add_build(queue_seconds > get_queue_allowance(),
+                                event_rate_.get_value() / block_events_.get_value(), now);
 }
 
 // Returns the time of the transfer without its queue.
@@ -107,16 +117,16 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
 // A filter waits for a slow readout before its transfer begins, so no transfer time shows the queue
 // of a saturated one. The farm's fewest builds must still end within the latency limit.
 void FarmModel::add_readout_load(double utilization, size_t source_count, Duration interval) {
+  fragment_bytes_ = std::max(event_bytes_.get_value(), 1.0) / static_cast<double>(source_count);
   const double factor = std::exp2(std::min(to_seconds(interval) / limit_seconds_, 1.0));
   if (utilization <= kReadoutSaturation || to_seconds(get_build_time()) <= get_queue_allowance()) {
     readout_block_size_ /= factor;
     return;
   }
-  readout_block_size_ = std::min(
-      {factor * std::max<double>(readout_block_size_, latest_block_size_), kMaxReadoutBlockSize,
-       kMaxReadoutResponseBytes * static_cast<double>(source_count) /
-           std::max(event_bytes_.get_value(), 1.0),
-       event_rate_.get_value() * limit_seconds_ / kMinFarmBuildCount});
+  readout_block_size_ =
+      std::min({factor * std::max<double>(readout_block_size_, latest_block_size_),
+                kMaxReadoutBlockSize, kMaxReadoutResponseBytes / fragment_bytes_,
+                event_rate_.get_value() * limit_seconds_ / kMinFarmBuildCount});
 }
 
 // A long selection keeps many filters warm, so as many builds need no cold filter.

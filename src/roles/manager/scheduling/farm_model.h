@@ -3,6 +3,7 @@
 #include "base/recent_median.h"
 #include "roles/manager/scheduling/build_window.h"
 #include "roles/manager/scheduling/cost_model.h"
+#include "roles/manager/scheduling/request_rate_limit.h"
 
 namespace talvik {
 
@@ -89,8 +90,8 @@ class FarmModel {
   /// larger.
   double get_block_size(const BlockTarget& target, Duration extra_budget,
                         uint64_t event_bytes) const;
-  /// The smallest block that a saturated readout can afford. It tends to 0 while there is none.
-  double get_readout_block_size() const { return readout_block_size_; }
+  /// The smallest block that the slowest readout can afford.
+  double get_readout_block_size(const BlockTarget& target) const;
   /// True if sharing slots saves more time than the second transfer of each event costs.
   /// `is_pooling` is the previous answer.
   bool should_pool(const FarmShape& farm, bool is_pooling) const;
@@ -121,6 +122,7 @@ class FarmModel {
 
   double add_transfer(const BuildTimes& times, uint32_t event_count, const BuildCosts& costs,
                       Time now);
+  void update_request_rate_limit(uint32_t event_count, Time now);
   TransferCost get_transfer_cost(const BuildCosts& costs) const;
   double get_proven_size(const BuildCosts& costs, double transfer_budget, uint32_t slot_count,
                          double event_bytes) const;
@@ -146,9 +148,12 @@ class FarmModel {
   uint64_t block_count_ = 0;
   uint32_t latest_block_size_ = 0;
   double readout_block_size_ = 0;
+  double fragment_bytes_ = 1;
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
   MovingAverage event_bytes_{kSampleWindow};
   BuildWindow build_window_;
+  RequestRateLimit request_rate_limit_;
+  MovingAverage block_events_{kSampleWindow};
   RecentMedian request_queue_seconds_;
   MovingAverage byte_queue_seconds_{kSampleWindow};
   MovingAverage transfer_queue_seconds_{kSampleWindow};  // Of requests and bytes together.

@@ -14,6 +14,11 @@ constexpr Duration kBuildQueueTime = 2ms;
 // A builder also sends every byte on, and gets the events for its own slots. With time to spare,
 // it passes them on without delay.
 constexpr double kBuilderTimeFactor = 3;
+// A hand-over is not paced. Its bytes beyond this size queue at the builder's link, which the
+// fastest transfers do not show, so they count at this rate in bytes a second
+// (journal/request-rate-limit.md).
+constexpr double kMaxUnqueuedBytes = 1e6;
+constexpr double kQueuedByteRate = 125e6;
 
 int64_t count_active_events(const FilterLoad& load) {
   return load.unselected_event_count - load.stalled_event_count;
@@ -85,9 +90,12 @@ void SlotPools::add_load(uint16_t index, const FilterLoad& change) {
 void SlotPools::add_build(uint16_t index, uint64_t byte_count, Time now) {
   if (!is_pooled(index)) return;
   Time& end_time = members_[index].build_end_time;
-  end_time = std::max(end_time, now) +
-             from_seconds(kBuilderTimeFactor *
-                          model_.get_builder_seconds(get_build_costs(index), byte_count));
+  const double queue_seconds =
+      (static_cast<double>(byte_count) - kMaxUnqueuedBytes) / kQueuedByteRate;
+  has_large_blocks_ = queue_seconds > 0;
+  const double seconds =
+      std::max(model_.get_builder_seconds(get_build_costs(index), byte_count), queue_seconds);
+  end_time = std::max(end_time, now) + from_seconds(kBuilderTimeFactor * seconds);
 }
 
 void SlotPools::add_selections(uint16_t index, const SelectionTimes& times) {
@@ -201,12 +209,12 @@ double SlotPools::get_cold_seconds() const { return 0.5 * to_seconds(model_.get_
 
 // The farm's first kPreferredFilterCount builders take turns. A further one is used only if they
 // are busy, because it has cold memory and connections, and adds reports. Where several take turns,
-// the dispatcher comes last, since a build delays its grants.
+// or blocks are large, the dispatcher comes last, since a build delays its grants.
 std::optional<uint16_t> SlotPools::choose_member(const Pool& pool, std::optional<uint16_t> avoided,
                                                  Time now) const {
   const size_t size = pool.members.size();
   const size_t turn_count = std::min(size, size * kPreferredFilterCount / filters_.size());
-  const size_t first = turn_count > 2 ? 1 : 0;
+  const size_t first = turn_count > 2 || has_large_blocks_ ? 1 : 0;
   std::optional<uint16_t> best;
   Time best_end_time = kNever;
   for (size_t step = 0; step < size; ++step) {

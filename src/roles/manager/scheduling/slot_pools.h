@@ -92,6 +92,7 @@ class SlotPools {
   std::vector<Rack> racks_{1};
   int64_t unbuilt_event_count_ = 0;
   bool is_pooling_ = true;
+  bool has_large_blocks_ = false;  // The hand-over of the latest block queues.
 };
 
 }  // namespace talvik
