@@ -228,7 +228,11 @@ def test_survivor_stops_for_a_cold_start_and_wins(members):
     restart_members(members, dict.fromkeys(members.members, "intact"))
     members.append_entries(50)
     members.wait_for_voters()
-    restart_members(members, {0: "old", 1: "empty"})
+    members.kill(0, 1)
+    members.replace_disk(0, "old")
+    members.replace_disk(1, "empty")
+    members.format_disk(0, "--renew")  # With both disks behind, the operator must give up each.
+    members.start_all()
     assert "stops: only 1 of 3" in members.read_supervisor_log(2)
     assert len(members.check_log()) == 50
 
