@@ -20,6 +20,14 @@ class OutageDetectionRace : public Race {
     start_cluster(settings, kWorkload);
   }
 
+  void pause_filters(Duration duration) {
+    std::vector<NodeId> filters = cluster->get_nodes();
+    std::erase_if(filters, [](NodeId node) { return node.role != Role::kFilter; });
+    for (const NodeId node : filters) cluster->get_process(node).pause();
+    simulator.run_for(duration);
+    for (const NodeId node : filters) cluster->get_process(node).resume();
+  }
+
   double get_dead_seconds() {
     return to_seconds(sum_dead_times(cluster->get_status(cluster->get_leader()).dead_times));
   }
@@ -38,6 +46,18 @@ TEST_P(OutageDetectionRace, OverloadFromTheStartOfTheRunUsesNoExtension) {
   simulator.run_for(2s);
   EXPECT_GT(get_dead_seconds(), 1);
   EXPECT_EQ(get_extension_size(), 0);
+  finish_test();
+}
+
+TEST_P(OutageDetectionRace, ShortOutageInOverloadAllocatesLittleMemory) {
+  prepare_cluster({"trigger.rate=300Hz"});
+  simulator.run_for(15s);
+  EXPECT_GT(get_dead_seconds(), 0.5);
+  pause_filters(500ms);
+  simulator.run_for(10s);
+  const ReadoutStatus status = cluster->get_status(cluster->get_leader()).readouts.at(0).status;
+  EXPECT_GT(status.outage_bytes, 0);
+  EXPECT_LT(get_extension_size(), status.outage_bytes + kBufferSize / 4);
   finish_test();
 }
 

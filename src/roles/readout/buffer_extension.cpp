@@ -50,6 +50,12 @@ void BufferExtension::update_allowance(FragmentBuffer& buffer, bool is_outage) {
     state_.allowance = std::min(arrived_count, layout_.get_extension_size() / mean_size);
   }
   allowance_bytes_ = state_.allowance * mean_size;
+  // Slots beyond the free fraction of the count limit would back no credit.
+  const uint64_t base_slot_count = pool_.count_empty_base_slots();
+  const uint64_t free_count = count_events(held_count, base_count + state_.allowance);
+  const uint64_t divisor = std::max<uint64_t>(base_count, 1);
+  min_free_slot_count_ = std::min(round_up(base_slot_count * free_count, divisor) / divisor,
+                                  base_slot_count - base_slot_count / kMinUsualDivisor);
   buffer.set_extended_count(state_.allowance > 0 ? std::optional(base_count + state_.allowance)
                                                  : std::nullopt);
 }
@@ -59,8 +65,7 @@ Time BufferExtension::allocate_chunk(FragmentBuffer& buffer, Time now) {
   pool_.set_usable_size(pool_.get_capacity_bytes());
   const size_t size = pool_.get_usable_size();
   const size_t chunk_size = layout_.get_chunk_size();
-  const uint64_t base_slot_count = pool_.count_empty_base_slots();
-  if (pool_.get_free_slot_count() >= base_slot_count - base_slot_count / kMinUsualDivisor ||
+  if (pool_.get_free_slot_count() >= min_free_slot_count_ ||
       size / chunk_size == layout_.get_chunk_count()) {
     return kNever;
   }

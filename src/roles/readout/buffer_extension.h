@@ -42,7 +42,8 @@ class BufferExtension {
   PageAllocator* allocator_;
   State& state_;
   uint64_t allowance_bytes_ = 0;
-  size_t allocated_size_;  // No later byte of the extension is allocated.
+  uint64_t min_free_slot_count_ = 0;  // With fewer free slots, a chunk is allocated.
+  size_t allocated_size_;             // No later byte of the extension is allocated.
   Time step_time_;
 };
 
