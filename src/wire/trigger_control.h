@@ -70,9 +70,11 @@ struct TriggerControl {
   /// records the trigger may send.
   EventNumber received_end = 0;
   uint64_t record_credit = UINT64_MAX;
+  /// The highest `issued_end` of which a process with the reservation can have learned.
+  EventNumber announced_end = 0;
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
                 has_seen_start, state_changes, confirmed_age, failed_sources, unmask_sources,
-                unmask_id, storage_limit, outage, received_end, record_credit)
+                unmask_id, storage_limit, outage, received_end, record_credit, announced_end)
 };
 
 }  // namespace talvik

@@ -1,6 +1,4 @@
 // The generator and a readout both restart in an outage of the managers.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/race_fixture.h"
 
 namespace talvik::simulation {
@@ -28,8 +26,8 @@ TEST_P(UnsentTriggerRace, SendTriggersOfOutageAfterRestartsOfGeneratorAndReadout
   EXPECT_LT(finish_test().incomplete_count, kRate / 2);
 }
 
-// Expected failure: the manager commits the last report of the killed trigger process before the
-// new one has a status. The new one cannot tell that its predecessor never learned of that commit.
+// The manager commits the last report of the killed trigger process before the
+// new one has a status.
 TEST_P(UnsentTriggerRace, SendTriggersThatPausedManagerCommitsForKilledGenerator) {
   start_cluster({"cluster.managers=1", "trigger.rate=200Hz", "readout.buffer_size=200kB"});
   Process& manager = cluster->get_process(cluster->get_leader());
@@ -42,8 +40,7 @@ TEST_P(UnsentTriggerRace, SendTriggersThatPausedManagerCommitsForKilledGenerator
   simulator.run_for(100ms);
   cluster->start_node(kTriggerId);
   wait_for_events(1000);
-  const uint64_t incomplete_count = finish_test().incomplete_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(incomplete_count, kRate / 2), "incomplete_count");
+  EXPECT_LT(finish_test().incomplete_count, kRate / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, UnsentTriggerRace, testing::Range<uint64_t>(0, 4));

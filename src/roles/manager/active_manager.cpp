@@ -473,6 +473,10 @@ uint64_t ActiveManager::get_record_credit() const {
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(ledger_, status.run_time,
                                      status.trigger.emplace(create_trigger_control(ledger_)), now);
+  // The last report of a process may be committed after its end, as after a pause of this one.
+  if (trigger_.connected && holds_reservation(ledger_, trigger_.status))
+    announced_end_ = ledger_.reservation.issued_end;
+  status.trigger->announced_end = announced_end_;
   status.trigger->confirmed_age = now - replica_.get_confirmation_time();
   status.trigger->outage = bottleneck_.get_trigger_outage(now);
   if (is_overloaded()) status.released.limit_gaps(0);

@@ -111,6 +111,7 @@ class ActiveManager {
   Time listening_time_;  // Since when every check has been on time.
   Time entry_check_time_;
   Time commit_time_;
+  EventNumber announced_end_ = ledger_.reservation.issued_end;  // See TriggerControl.
   bool has_untimed_outcomes_ = true;
   SourceMonitor::Progress progress_;
   bool is_progress_stale_ = true;
