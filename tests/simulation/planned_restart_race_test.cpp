@@ -284,6 +284,29 @@ TEST_P(PlannedRestart, ReadAllFragmentsOfASlowSourceBeforeTheExit) {
   finish_test();
 }
 
+TEST_P(PlannedRestart, RepeatTheHoldIfALossySourceLacksItsLastFragment) {
+  start_hardware({"trigger.rate=500Hz", "manager.source_timeout=10s"});
+  get_hardware().faulty_sources = 1U << 1;
+  // The link loses every tenth fragment, and all around the first hold.
+  Duration outage_end{};
+  get_faults().on_fragments = [&](SourceId source, const auto& batch, size_t& count) {
+    if (source == 1 && count > 0 &&
+        (simulator.get_time() < outage_end || batch.fragments[0]->event % 10 == 0)) {
+      count = 0;
+    }
+  };
+  wait_for_events(200);
+  outage_end = simulator.get_time() + 400ms;
+  const uint64_t generation = cluster->get_process(kReadout1).get_generation();
+  begin_restart({kReadout1});
+  simulator.run_for(500ms);
+  get_faults() = {};
+  simulator.run_for(2s);
+  EXPECT_GT(cluster->get_process(kReadout1).get_generation(), generation);
+  EXPECT_EQ(finish_restart().error, "");
+  finish_test();
+}
+
 TEST_P(PlannedRestart, KeepAReadoutUntilTheTriggerNodeHoldsTheTriggers) {
   start_hardware({"trigger.rate=200Hz"});
   cluster->on_planned_restart = [&](NodeId) {

@@ -113,6 +113,12 @@ Duration FragmentBuffer::get_initial_silence() const {
   return timeouts_.get_clock() - *first_pending_clock_;
 }
 
+Duration FragmentBuffer::get_silence_after_loss() const {
+  constexpr uint64_t kRecentEventCount = 4096;
+  if (!expired_end_ || *expired_end_ + kRecentEventCount < resolved_below_) return 0ns;
+  return timeouts_.get_clock() - received_clock_;
+}
+
 size_t FragmentBuffer::discard_from(EventNumber event) {
   const size_t count = index_.get_count();
   discard_withheld_fragments();
@@ -623,6 +629,7 @@ void FragmentBuffer::free_memory_for_request(Time now) {
 }
 
 void FragmentBuffer::expire_below(EventNumber event) {
+  if (event > resolved_below_) expired_end_ = event;
   gaps_.add_losses(index_, resolved_below_, event);
   if (!properties_.needs_triggers && event > resolved_below_) {
     gaps_.add_initial_losses(index_, resolved_below_, std::min(event, limits_.get_accepted_end()));

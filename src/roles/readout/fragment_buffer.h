@@ -72,6 +72,11 @@ class FragmentBuffer {
   bool has_credit_in_extension() const { return limits_.needs_extension(); }
   /// True if an event that is known to have been triggered is pending.
   bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
+  /// Returns the time for which a source that has recently lost a fragment has delivered no later
+  /// one. Returns 0 for any other source.
+  Duration get_silence_after_loss() const;
+  /// Follows the highest plausible fragment that this buffer has read, or is 0.
+  EventNumber get_received_end() const { return received_end_; }
   const SourcePosition& get_position() const { return position_; }
   /// It sees each fragment that is read. The caller gives it the triggers.
   FragmentSampler& get_sampler() { return sampler_; }
@@ -208,7 +213,8 @@ class FragmentBuffer {
   EventNumber received_end_ = 0;                 // Likewise, but 0 until this buffer has read one.
   Duration received_clock_{};                    // Of `timeouts_`, when `received_end_` last rose.
   std::optional<Duration> first_pending_clock_;  // Of `timeouts_`, when an event first was pending.
-  size_t early_count_ = 0;                       // Of the held fragments from `resolved_below_` on.
+  std::optional<EventNumber> expired_end_;  // Follows the last event whose fragment has timed out.
+  size_t early_count_ = 0;                  // Of the held fragments from `resolved_below_` on.
   EventNumber requested_end_ = 0;
   EventNumber stamp_requested_end_ = 0;
   EventNumber stamp_expired_end_ = 0;  // The wait for a lower stamp timed out in a full buffer.

@@ -31,6 +31,8 @@ constexpr int kReconnectTimeoutDivisor = 4;
 constexpr Duration kExitTimeout = 1s;
 // The active manager repeats its request every 100 ms.
 constexpr Duration kRestartRequestLifetime = 1s;
+// A source that has delivered nothing after so many repeated holds gets no further triggers.
+constexpr int kMaxSilentHoldCount = 3;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
         return dispatch_message<HoldConfirmation>(frame, [&](const auto& confirmation) {
           if (confirmation.run != buffer_->get_run() || exit_deadline_ == kNever) return;
           final_count_ = confirmation.final_count;
+          hold_time_ = now;
           // A full buffer must make room for the fragments that its source still holds back.
           buffer_->mark_requested(confirmation.final_count, now);
           read_time_ = Time{};
@@ -112,7 +115,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 }
 
 Time Readout::advance(Time now) {
-  if (now >= restart_expiry_time_) cancel_restart();
+  if (now >= restart_expiry_time_ || should_repeat_hold(now)) cancel_restart();
   if (deferred_query_ && !has_unresolved_triggers())
     apply_query(*std::exchange(deferred_query_, {}), now);
   if (controller_.is_started()) reconnect_silent_source();
@@ -178,6 +181,21 @@ void Readout::cancel_restart() {
   exit_deadline_ = restart_expiry_time_ = kNever;
   final_count_.reset();
   transport_.disconnect(kTriggerId);
+}
+
+// Only a later fragment can show that the last ones before a hold are lost, and not late. So a
+// lossy source gets further triggers, until the manager repeats its request.
+bool Readout::should_repeat_hold(Time now) {
+  const Duration timeout = 2 * settings_.gap_timeout;
+  if (restart_expiry_time_ == kNever || !final_count_ || now < hold_time_ + timeout ||
+      !awaits_fragments() || buffer_->get_silence_after_loss() < timeout) {
+    return false;
+  }
+  if (std::exchange(repeated_hold_end_, buffer_->get_received_end()) != buffer_->get_received_end())
+    silent_hold_count_ = 0;
+  if (silent_hold_count_ == kMaxSilentHoldCount) return false;
+  ++silent_hold_count_;
+  return true;
 }
 
 bool Readout::can_exit(Time now) const {

@@ -77,6 +77,7 @@ class Readout final : public Node, private FragmentStore {
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }
   void update_source_state();
   void cancel_restart();
+  bool should_repeat_hold(Time now);
   bool enter_run(RunNumber run);
   void create_buffer(RunNumber run, EventNumber first_event,
                      std::optional<FragmentBuffer::Contents> contents = {});
@@ -148,6 +149,9 @@ class Readout final : public Node, private FragmentStore {
   Time exit_deadline_ = kNever;             // Set by request_exit.
   Time restart_expiry_time_ = kNever;       // Set by request_restart.
   std::optional<EventNumber> final_count_;  // The trigger fires only the lower events.
+  Time hold_time_;                          // When `final_count_` was set.
+  EventNumber repeated_hold_end_ = 0;       // The buffer's received end at the last repeated hold.
+  int silent_hold_count_ = 0;               // The repeated holds with that end.
   bool is_status_due_ = false;
   bool has_reported_lag_ = false;  // `status_` lacks events that had fired before the previous one.
   EventNumber status_fired_end_ = 0;  // ManagerStatus::fired_end at `status_time_`.
