@@ -168,6 +168,7 @@ void Readout::request_exit(Time now) {
 }
 
 void Readout::request_restart(Time now) {
+  if (now < next_hold_time_) return;
   if (exit_deadline_ == kNever) {
     request_exit(now);
   } else if (restart_expiry_time_ == kNever) {
@@ -184,7 +185,7 @@ void Readout::cancel_restart() {
 }
 
 // Only a later fragment can show that the last ones before a hold are lost, and not late. So a
-// lossy source gets further triggers, until the manager repeats its request.
+// lossy source gets further triggers, and is then held again.
 bool Readout::should_repeat_hold(Time now) {
   const Duration timeout = 2 * settings_.gap_timeout;
   if (restart_expiry_time_ == kNever || !final_count_ || now < hold_time_ + timeout ||
@@ -195,6 +196,7 @@ bool Readout::should_repeat_hold(Time now) {
     silent_hold_count_ = 0;
   if (silent_hold_count_ == kMaxSilentHoldCount) return false;
   ++silent_hold_count_;
+  next_hold_time_ = now + timeout;
   return true;
 }
 

@@ -151,6 +151,7 @@ class Readout final : public Node, private FragmentStore {
   std::optional<EventNumber> final_count_;  // The trigger fires only the lower events.
   Time hold_time_;                          // When `final_count_` was set.
   EventNumber repeated_hold_end_ = 0;       // The buffer's received end at the last repeated hold.
+  Time next_hold_time_;                     // The earliest after a repeated hold.
   int silent_hold_count_ = 0;               // The repeated holds with that end.
   bool is_status_due_ = false;
   bool has_reported_lag_ = false;  // `status_` lacks events that had fired before the previous one.

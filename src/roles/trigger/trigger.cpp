@@ -170,11 +170,6 @@ void Trigger::open_run(const ManagerStatus& status) {
     run.totals.add_interval(block.interval, block.ends_luminosity_block);
   }
   if (status.run == run_.number) run.previous_clock = run_.previous_clock;
-  // The previous process has ended, so it has not learned of a commit that follows this one's
-  // start.
-  const bool is_reopened =
-      status.run == run_.number && control.incarnation == run_.previous_incarnation;
-  run.unsent_event = is_reopened ? run_.unsent_event : control.issued_end;
   run_ = std::move(run);
   triggers_ = TriggerWindow(control.next_block.first_event);
   run_.type_credits = {settings_.types, control.next_block.first_event};
@@ -253,7 +248,7 @@ void Trigger::create_driver(Time now) {
                                              run_.previous_incarnation == 0, now);
   // `talvik restore-log` stops the run, and its ledger can lack the count of sent triggers.
   if (run_.previous_incarnation != 0 && manager_.get_status().state != RunState::kDraining)
-    broadcaster_.mark_unsent(run_.unsent_event);
+    broadcaster_.mark_unsent(run_.origin.announced_end);
   run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns,
                               get_control().outage, now);
   poll_time_ = now;

@@ -54,7 +54,6 @@ class Trigger final : public Node {
     RunTimeBound start_age;              // The time since the commit of the start.
     bool is_start_age_measured = false;  // Otherwise it omits an outage of unknown length.
     RunTimeBound previous_clock;         // Of the previous process, from the managers and readouts.
-    EventNumber unsent_event = 0;        // The previous process has sent no trigger from there on.
     bool is_read = false;                // The record on disk has been read.
     bool has_seen_start = false;         // This process was running before the run started.
     bool is_record_missing = false;
