@@ -19,7 +19,7 @@ I let the manager release only what some storage node had archived. 300 seeds pa
 But an outage of storage then releases nothing: `RejectionsAreReleasedWithoutStorage` had 9.6 to 9.8 s of dead time in 20 s, against a limit of 0.05 s.
 
 So one must choose between that promise, for an ordinary fault, and the last commits after the loss of three disks. Releasing at once only during an outage of storage keeps the promise,
-but not the long tail of that outage, which is the largest one. It would also gain nothing yet, because the restoration closes the run and discards the readouts' buffers. The limit stays.
+but leaves that outage's commits, the most numerous ones, unprotected. It would also gain nothing yet, because the restoration closes the run and discards the readouts' buffers. The limit stays.
 
 ## A stop while the hardware does not answer
 

@@ -8,4 +8,4 @@
 - **Rejected.** Ending the hold with a credit without `is_leaving`: a `HoldConfirmation` that is on its way could then confirm the next request, although triggers have fired since. The readout closes the connection instead, so no message changes.
 - **Tests.** In `PlannedRestart`: `ReadAllFragmentsOfASlowSourceBeforeTheExit`, which failed before, and `RestartReadoutsThatArePausedMaskedOrBetweenRuns`, which shows that no state waits in vain.
 - **Cost.** The dead time includes the source's lag. If the source drops the last fragment before the hold, the triggers stay held for `manager.source_timeout`, and not for 1 s as before.
-  A tester (model) showed that, and it is open: no later fragment can prove the gap, so the readout cannot tell that fragment from a late one, and a shorter wait would bring this loss back.
+  A tester (model) showed that, and it was [fixed later](restart-of-lossy-source.md): no later fragment can prove the gap, so the readout cannot tell that fragment from a late one, and a shorter wait would bring this loss back.

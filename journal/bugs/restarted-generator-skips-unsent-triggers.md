@@ -3,7 +3,8 @@
 - **Found by** a tester (model).
 - **Showed as** 6,000 incomplete events, when the trigger node and then a readout restarted in an outage of the managers.
 - **Cause.** Only the old trigger process knew what it had sent.
-- **Fix.** The generator sends only committed triggers. So a new process takes the end of those, from its first status, as the first unsent one.
-- **Open.** A paused manager can commit the old process's last report before the new one has any status: `SendTriggersThatPausedManagerCommitsForKilledGenerator`.
-- **Test.** `SendTriggersOfOutageAfterRestartsOfGeneratorAndReadout`.
-- **Cost.** None.
+- **Fix.** The generator sends only committed triggers. The manager tells a new process the highest committed count that it has sent to a connected predecessor, and the readouts may start there.
+- **First version.** It took the count from the new process's first status. But a paused manager commits the old process's last report before that.
+- **Open.** The same in a run that is stopping, which [looks like a restored log](restored-log-repeats-sent-triggers.md): `SendTriggersOfOutageIfRunStopsBeforeGeneratorReturns`.
+- **Test.** `SendTriggersOfOutageAfterRestartsOfGeneratorAndReadout` and `SendTriggersThatPausedManagerCommitsForKilledGenerator`.
+- **Cost.** 8 bytes in the trigger's status.
