@@ -24,7 +24,8 @@ class OpenTransferTest : public RecordedRunTest {
   }
 
   std::filesystem::path write_raw_file(SourceId source, int64_t trigger_time_ns) const {
-    const FragmentHeader header{.trigger_time_ns = trigger_time_ns, .source = source};
+    FragmentHeader header{.trigger_time_ns = trigger_time_ns, .run = 1, .source = source};
+    header.checksum = compute_fragment_checksum(header);
     RawBatchGroup batches;
     batches.contents = {.source = source, .hash = compute_crc64(view_object(header))};
     std::filesystem::path path = get_raw_file_path(run_directory_, batches);
@@ -49,6 +50,16 @@ TEST_F(OpenTransferTest, read_raw_fragments_without_the_records_of_their_run) {
   EXPECT_EQ(read_fragment().value().source, 10);
   EXPECT_THAT(read_fragment, ThrowsMessage<InputError>(HasSubstr("no complete transfer")));
   EXPECT_FALSE(read_fragment());
+}
+
+TEST_F(OpenTransferTest, read_the_intact_part_of_a_lost_raw_batch) {
+  const std::filesystem::path path = write_raw_file(1, 10);
+  rename(path, std::filesystem::path(path).replace_extension(".lost"));
+  const auto reader = RunReader(destination_, 1).open_raw_fragments();
+  EXPECT_THAT([&] { reader->read_fragment(); },
+              ThrowsMessage<std::runtime_error>(
+                  HasSubstr(".tvf was lost before the transfer, except for 1")));
+  EXPECT_EQ(reader->read_fragment().value().trigger_time_ns, 10);
 }
 
 }  // namespace

@@ -146,8 +146,9 @@ Bytes read_raw_file(const RunDirectory& directory, const RawBatchGroup& batches)
   const std::filesystem::path path = get_raw_file_path(directory, batches);
   std::optional<Bytes> fragments = read_local_file(path);
   if (fragments && compute_crc64(*fragments) == batches.contents.hash) return std::move(*fragments);
-  const std::string description =
-      fmt::format("{}, with {} raw fragments,", path.string(), batches.contents.fragment_count);
+  std::string description = path.string();
+  if (batches.contents.fragment_count > 0)  // Only the ledger has it.
+    description += fmt::format(", with {} raw fragments,", batches.contents.fragment_count);
   const std::optional<Bytes> remainder = read_local_file(get_raw_loss_path(directory, batches));
   if (!remainder)
     throw std::runtime_error(description + (fragments ? " is damaged" : " is missing"));

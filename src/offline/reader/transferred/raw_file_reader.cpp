@@ -33,7 +33,7 @@ int64_t read_first_time(const fs::path& path) {
   return header.trigger_time_ns;
 }
 
-std::vector<RawBatchGroup> list_raw_files(const RunDirectory& directory) {
+std::vector<RawBatchGroup> list_raw_files(const RunDirectory& directory, RunNumber run) {
   const fs::path root = get_raw_file_path(directory, {}).parent_path().parent_path();
   if (!exists(root)) return {};
   std::map<std::tuple<SourceId, int64_t, uint64_t>, RawBatchGroup> files;
@@ -43,15 +43,15 @@ std::vector<RawBatchGroup> list_raw_files(const RunDirectory& directory) {
   }
   std::vector<RawBatchGroup> groups;
   groups.reserve(files.size());
-  for (auto& [key, batches] : files) groups.push_back(std::move(batches));
+  for (auto& [key, batches] : files) groups.emplace_back(std::move(batches)).contents.run = run;
   return groups;
 }
 
 class RawFileReader final : public RawFragmentReader {
  public:
-  explicit RawFileReader(const RunDirectory& directory)
+  RawFileReader(const RunDirectory& directory, RunNumber run)
       : path_(directory.get_path()),
-        files_(create_raw_fragment_reader(list_raw_files(directory),
+        files_(create_raw_fragment_reader(list_raw_files(directory, run),
                                           std::bind_front(read_raw_file, directory))) {}
 
   std::optional<RawFragment> read_fragment() override {
@@ -70,8 +70,8 @@ class RawFileReader final : public RawFragmentReader {
 
 }  // namespace
 
-std::unique_ptr<RawFragmentReader> open_raw_files(const RunDirectory& directory) {
-  return std::make_unique<RawFileReader>(directory);
+std::unique_ptr<RawFragmentReader> open_raw_files(const RunDirectory& directory, RunNumber run) {
+  return std::make_unique<RawFileReader>(directory, run);
 }
 
 }  // namespace talvik

@@ -8,6 +8,6 @@ namespace talvik {
 /// Reads the raw files that `directory` has before the records of its run, by source and time. The
 /// name of each has its checksum. After the last one it throws InputError, because only the records
 /// can show that none is missing.
-std::unique_ptr<RawFragmentReader> open_raw_files(const RunDirectory& directory);
+std::unique_ptr<RawFragmentReader> open_raw_files(const RunDirectory& directory, RunNumber run);
 
 }  // namespace talvik

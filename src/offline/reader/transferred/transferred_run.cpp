@@ -90,7 +90,7 @@ class TransferredRun final : public RunReader::State,
 
   std::unique_ptr<RawFragmentReader> open_raw_fragments() const override {
     const std::optional<RunDirectory> directory = find_run_directory(path_, info.run);
-    if (directory && !directory->read_block_count()) return open_raw_files(*directory);
+    if (directory && !directory->read_block_count()) return open_raw_files(*directory, info.run);
     const fs::path records = get_transferred_records(path_, info.run);
     return create_raw_fragment_reader(
         list_distinct_raw_batches(Ledger(open_data_directory(records)), info.run),
