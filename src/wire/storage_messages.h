@@ -24,7 +24,9 @@ struct WriteCreditRequest {
   uint64_t batch_id = 0;
   uint64_t size_bytes = 0;
   Kind kind = kAccepted;
-  TALVIK_FIELDS(batch_id, size_bytes, kind)
+  /// Makes no new request: the open one goes first, because another node has got the batch.
+  bool is_promotion = false;
+  TALVIK_FIELDS(batch_id, size_bytes, kind, is_promotion)
 };
 
 /// Storage to filter: the node can take the batch now.

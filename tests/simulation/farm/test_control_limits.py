@@ -62,7 +62,6 @@ OPEN_BUGS = {
     **{f"{name}-goodput": MANAGER_ONSET
        for name in ("manager_cpu-half", "manager_cpu-tenth", "manager_link-half-deep",
                     "manager_link-tenth-deep", "manager_link-tenth-dropping")},
-    "storage_link-tenth-dropping-goodput": "the queue holds only three batches",
     "filter_cpu-tenth-second_attempts": "slots that all slow down at once count as stalled"}
 
 

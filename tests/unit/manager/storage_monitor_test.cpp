@@ -68,6 +68,25 @@ class StorageMonitorTest : public testing::Test {
   std::set<uint16_t> silent_nodes;
 };
 
+TEST_F(StorageMonitorTest, allow_no_further_gap_before_a_checkpoint_outgrows_the_log) {
+  for (StorageStatus& status : statuses) status.free_bytes = uint64_t{1} << 40;
+  run_for(1s);
+  EventNumber event = 1;
+  const auto reject_every_second_event = [&](size_t count) {
+    std::vector<RejectedRange> ranges;
+    for (; ranges.size() < count; event += 2) ranges.push_back({{event, event + 1}, 0, 1});
+    RejectedEvents record{.run = tail.get_state().run};
+    record.pack_ranges(ranges);
+    ASSERT_TRUE(tail.add_entry(
+        encode(LedgerEntry{.previous = tail.get_state().position, .records = {record}})));
+  };
+  reject_every_second_event(200'000);
+  EXPECT_GT(monitor->get_storable_below(100, now), 1'000'000'000);
+  reject_every_second_event(100'000);
+  ASSERT_EQ(tail.get_state().decided_above.size(), 300'000);
+  EXPECT_EQ(monitor->get_storable_below(100, now), tail.get_state().get_decided_end());
+}
+
 TEST_F(StorageMonitorTest, mark_node_down_once_its_disk_has_failed_or_hung_for_the_timeout) {
   for (const DiskHealth state : {DiskHealth::kFailing, DiskHealth::kStalled}) {
     statuses[0].disk_health = state;

@@ -71,6 +71,16 @@ TEST(CreditIssuerCostTest, expire_many_credits_with_linear_work) {
   EXPECT_THAT(transport.query_count, testing::AllOf(testing::Gt(0), testing::Le(2 * kCreditCount)));
 }
 
+TEST_F(CreditIssuerTest, grant_promoted_request_first_and_create_none_by_a_promotion) {
+  request_credits(0, 40);
+  request_credits(1, 1);
+  ASSERT_THAT(grant_credits(), SizeIs(32));
+  for (const uint16_t filter : {2, 1})
+    ASSERT_TRUE(issuer.handle_request(filter, {.batch_id = 0, .is_promotion = true}, now));
+  issuer.release_credit(0, 0);
+  EXPECT_THAT(grant_credits(), ElementsAre(1));
+}
+
 TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
   request_credits(0, 500, WriteCreditRequest::kIncomplete);
   EXPECT_THAT(grant_credits(), SizeIs(4));

@@ -11,6 +11,7 @@ constexpr Duration kRetryDelay = 100ms;
 // of kMinRequestTimeout and half of its batch's age.
 constexpr size_t kRequestsPerCopy = 2;
 constexpr Duration kMinRequestTimeout = 20ms;
+constexpr Duration kMinPromotionAge = 250ms;
 // A write is hedged after this multiple of the usual time, plus the time that its bytes take at a
 // slow disk's rate. Each further hedge waits twice as long.
 constexpr double kTimeoutFactor = 3;
@@ -331,6 +332,13 @@ void BatchReplicator::send_batch(Batch& batch, uint16_t node, Time now) {
   // Any further copy is a hedge, which needs a new request. The nodes would grant the open ones as
   // first copies, however long their backlog is.
   if (!had_all_holders && count_holder_domains(batch) >= kCopyCount) withdraw_requests(batch);
+  // Long queues differ in their order, and would spend the links on first copies.
+  if (had_all_holders || now < batch.start_time + kMinPromotionAge) return;
+  for (const Write& write : batch.writes) {
+    if (write.state != Write::kRequested || domains_.share_domain(write.node, node)) continue;
+    transport_.send({Role::kStorage, write.node},
+                    WriteCreditRequest{batch.key.batch_id, batch.size_bytes, batch.kind, true});
+  }
 }
 
 size_t BatchReplicator::count_in_domain(uint16_t node, const NodeList& nodes) const {

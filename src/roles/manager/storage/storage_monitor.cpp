@@ -11,7 +11,10 @@ constexpr Duration kSilenceTimeout = 300ms;
 // An absence cancels the writes in progress, which a few late statuses must not do.
 constexpr Duration kMinAbsenceTime = 200ms;
 // While storage is absent, each kept event leaves a gap in the ledger's state and its checkpoint.
-constexpr size_t kMaxLedgerGapCount = 1 << 15;
+constexpr size_t kMaxAbsenceGapCount = 1 << 15;
+// So does each one that waits for slow storage. These take 4 MiB, and the log refuses 10.
+constexpr size_t kMaxLedgerGapCount = 1 << 18;
+constexpr uint64_t kAmpleSpaceFactor = 16;
 constexpr Duration kCongestionLifetime = 500ms;
 constexpr Duration kStalledEventAge = 1s;
 constexpr size_t kMaxMessageSize = 1 << 20;
@@ -160,7 +163,7 @@ uint64_t StorageMonitor::get_storable_bytes(Time now) const {
 }
 
 EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time now) const {
-  if (is_absent_ && ledger_.decided_above.size() < kMaxLedgerGapCount) return UINT64_MAX;
+  if (is_absent_ && ledger_.decided_above.size() < kMaxAbsenceGapCount) return UINT64_MAX;
   const OutcomeCounts& counts = ledger_.counts;
   const auto kept_count = static_cast<double>(counts.accepted + counts.incomplete + 1);
   const double kept_fraction = std::min(
@@ -170,7 +173,12 @@ EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time n
   const auto bytes_per_event =
       static_cast<uint64_t>(kept_fraction * static_cast<double>(mean_event_bytes) + record_bytes);
   const uint64_t event_count = get_storable_bytes(now) / std::max<uint64_t>(bytes_per_event, 1);
-  return ledger_.skip_undecided_events(std::max<uint64_t>(event_count, 1));
+  // The decided events would add little to so much space, and each gap costs a step.
+  const EventNumber decided_end = ledger_.get_decided_end();
+  const EventNumber end = event_count / kAmpleSpaceFactor > decided_end - ledger_.decided_below
+                              ? ledger_.decided_below + event_count
+                              : ledger_.skip_undecided_events(std::max<uint64_t>(event_count, 1));
+  return ledger_.decided_above.size() < kMaxLedgerGapCount ? end : std::min(end, decided_end);
 }
 
 StorageBudget StorageMonitor::create_budget(uint64_t mean_event_bytes) const {

@@ -47,6 +47,10 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
     return false;
   }
   const Key key{filter, request.batch_id};
+  if (request.is_promotion) {
+    promote_request(key);
+    return true;
+  }
   const Credit credit{.size_bytes = request.size_bytes,
                       .kind = request.kind,
                       .time = now,
@@ -62,14 +66,25 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
   return true;
 }
 
+void CreditIssuer::promote_request(const Key& key) {
+  const auto entry = credits_.find(key);
+  if (entry == credits_.end()) return;
+  Credit& credit = entry->second;
+  std::map<uint64_t, Key>& queue = requests_.at(credit.kind);
+  if (queue.erase(credit.sequence) > 0) queue.emplace(credit.sequence = ++promotion_count_, key);
+}
+
 void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes, Time now) {
   Credit& credit = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first->second;
   received_bytes_ += size_bytes;
   link_.add_arrival(size_bytes, now);
   const auto expired = expired_credits_.extract({filter, batch_id});
   const Credit& grant = expired && credit.state != Credit::kGranted ? expired.mapped() : credit;
-  if (grant.state == Credit::kGranted)
+  arrival_time_ = now;
+  if (grant.state == Credit::kGranted) {
     link_.add_transfer(received_bytes_ - grant.received_bytes, now - grant.time, now);
+    arrived_grant_time_ = std::max(arrived_grant_time_, grant.time);
+  }
   set_state({filter, batch_id}, credit, Credit::kUsed);
 }
 
@@ -194,6 +209,8 @@ bool CreditIssuer::should_expire(uint16_t filter, const Credit& credit, size_t s
   const bool is_overtaken =
       received_bytes_ - credit.received_bytes > 2 * (get_limit_bytes() + credit.size_bytes);
   if (is_overtaken) return true;
+  // Earlier batches are still arriving, so this one is in the queue of the link.
+  if (now < arrival_time_ + kCreditLifetime && arrived_grant_time_ <= credit.time) return false;
   if (is_sending(filter, now) && !has_competing_request(filter, credit.kind)) return false;
   return static_cast<double>(sender_count) <= std::log2((now - credit.time) / kCreditLifetime);
 }

@@ -61,6 +61,7 @@ class CreditIssuer {
   /// Drops the keys from the front of `grants_` whose credit is not kGranted, and returns the
   /// credit of the next one, or nullptr.
   Credit* find_first_grant();
+  void promote_request(const Key& key);
   /// Returns the earliest request that may be granted now, or else lowers `wake_time`.
   std::optional<Key> find_next_request(Time& wake_time, Time now);
   Duration predict_time(uint64_t size_bytes, Time now) const;
@@ -83,6 +84,8 @@ class CreditIssuer {
   WriteState write_state_;
   LinkWindow link_;
   uint64_t received_bytes_ = 0;
+  Time arrival_time_ = Time::min();  // Of the last batch.
+  Time arrived_grant_time_;          // The latest grant whose batch has arrived.
   uint64_t incomplete_limit_bytes_;
   Time incomplete_share_time_;  // From then on, incomplete events have had under their share.
   std::multimap<Time, uint16_t> heartbeats_;          // The next one of each filter.
@@ -90,7 +93,8 @@ class CreditIssuer {
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;
   std::map<Key, Credit> expired_credits_;  // Their batches may still arrive, over a slow link.
-  uint64_t request_count_ = 0;
+  uint64_t promotion_count_ = 0;           // The sequences of promoted requests precede all others.
+  uint64_t request_count_ = uint64_t{1} << 63;
   int64_t complete_grant_count_ = 0;  // Since the last grant for incomplete events.
   // The credits in state kRequested, by kind and sequence.
   std::array<std::map<uint64_t, Key>, WriteCreditRequest::kKindCount> requests_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kQueueTime = 50ms;
 // The second batch keeps the link busy during the round trip of a grant.
 constexpr uint64_t kMinBatchCount = 2;
-constexpr uint64_t kMinMeasuredCount = 8;
+constexpr uint64_t kMinMeasuredCount = 12;
 // A step changes the number of batches by half, and counts if it changes the rate by this factor.
 constexpr double kMinGain = 1.2;
 
@@ -38,7 +38,7 @@ void LinkWindow::add_arrival(uint64_t size_bytes, Time now) {
     return;
   }
   round_.byte_count += size_bytes;
-  if (round_.arrival_count >= batch_count_ + std::max(batch_count_, kMinMeasuredCount) &&
+  if (round_.arrival_count >= batch_count_ + std::max(2 * batch_count_, kMinMeasuredCount) &&
       now > round_.start_time) {
     end_round(now);
   }

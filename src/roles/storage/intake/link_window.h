@@ -49,7 +49,7 @@ class LinkWindow {
   PeakRate rate_;
   uint64_t unreceived_bytes_ = 0;
   uint64_t unreceived_count_ = 0;
-  uint64_t batch_count_ = 8;
+  uint64_t batch_count_ = 4;
   Round round_;
   std::optional<Measurement> previous_;  // Of the last round, if its window was full.
 };
