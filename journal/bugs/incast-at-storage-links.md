@@ -12,7 +12,8 @@ expired after 100 ms, which I first took for a fault of the window. A fixed numb
 
 With the window alone, links at a tenth were 96% busy, and yet gave 0.70 to 0.91 by seed. The nodes' queues differed in their order, so the links carried first copies of many batches.
 A batch with one copy now goes first: 0.80 to 0.95. The rest were credits that expired in the link's queue, because a sender whose batch had just arrived no longer counted as sending.
-Without that, and with longer rounds that start at four batches, nine seeds gave 0.91 to 0.96. Ordering by event number was rejected, because a backlog would then delay the fresh events.
+Without that, and with longer rounds that start at four batches, nine seeds gave 0.91 to 0.96. Two of those seeds assigned over 0.1% twice, because the probes at the start of the limit took over a second. While the links are full, such a filter is now hedged a second later.
+Ordering by event number was rejected, because a backlog would then delay the fresh events.
 
 **Tests.** `test_control_limits.py` and `LinkWindowTest`.
 

@@ -20,8 +20,6 @@ def simulate_farm(scenario: str, settings: list[str], *options: str) -> Any:
     return json.loads(subprocess.check_output(command))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a build that only waits for a core is assigned again")
 def test_overload_of_shared_cores_causes_no_second_attempt() -> None:
     report = simulate_farm(
         "thousand.toml",

@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "roles/manager/scheduling/scheduler.h"
 #include "wire/pool_messages.h"
+#include "wire/storage_messages.h"
 
 namespace talvik {
 namespace {
@@ -13,6 +14,7 @@ constexpr int kBuildTimeoutFactor = 4;
 // Bounds the backoff, and the build timeout of a filter that is cut off from a readout. They may
 // include an outage, and such a filter completes no build that would correct them.
 constexpr Duration kMaxExtraTime = 3s;
+constexpr int64_t kMaxColdHedgeFilterCount = 8;
 
 }  // namespace
 
@@ -59,10 +61,14 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
   // Only a queue that loses reports makes the interval this long, so one report may be missing.
   const Duration report_time =
       (filter.report_interval < config_.latency_limit ? 1 : 2) * filter.report_interval;
-  // On an overloaded host, reports are as late as builds are slow.
+  // On an overloaded host, reports are as late as builds are slow. Until a build has ended, that
+  // may hold for all of the busy filters.
+  const Duration build_time = filters_.get_model().get_build_time();
+  const bool is_unmeasured =
+      build_time == 0ns && filters_.get_busy_filter_count() > kMaxColdHedgeFilterCount;
   const Time silence_time =
       filter.contact_time + report_time +
-      std::max(config_.hedge_timeout, std::min(2 * filters_.get_model().get_build_time(),
+      std::max(config_.hedge_timeout, std::min(is_unmeasured ? Duration::max() : 2 * build_time,
                                                filters_.get_model().get_max_queue_time()));
   if (!filter.is_silent && processed_time > silence_time) {
     spdlog::info("filter={} is silent with event_count={}", index, filter.load.count_events());
@@ -162,8 +168,10 @@ bool Scheduler::is_storage_stalled(uint16_t filter, const Attempt& attempt,
   const Time progress_time = is_responsive(*peer) ? state.report_send_time : stored_start_time_;
   // While batches are being stored, this one may only be waiting for its turn.
   const Duration queue_time = 2 * filters_.get_model().get_storage_time(state.contact_time);
-  const Duration extra_time =
-      state.status.is_storage_unreachable ? 0ns : std::max(queue_time, get_backoff(attempt));
+  Duration extra_time = std::max(queue_time, get_backoff(attempt));
+  // When an overload of the links begins, the filter's probes may be in their queue too.
+  if (state.status.is_storage_unreachable)
+    extra_time = is_responsive(*peer) ? 0ns : std::min(extra_time, kStorageSilenceTimeout);
   return progress_time - attempt.start_time - extra_time >
          (peer->role == Role::kStorage ? config_.hedge_timeout : config_.latency_limit);
 }
