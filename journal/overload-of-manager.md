@@ -24,20 +24,28 @@ Goodput is a share of what the resource carries in blocks of unlimited size. So 
 | Case | Goodput, before; after | Failovers | Assigned twice | Oldest event, s |
 |---|--:|--:|--:|--:|
 | `filter_cpu-half` | 1.00; 1.00 | 0; 0 | 0%; 0% | 4.0; 4.0 |
-| `filter_cpu-tenth` | 1.00; 1.00 | 0; 0 | 0.45%; 0.44% | 18.7; 18.7 |
-| `manager_cpu-half` | 0.38; 0.89 | 2; 0 | 0.17%; 0% | 13.7; 5.0 |
-| `manager_cpu-tenth` | 0.02; 0.64 | 8; 0 | 0.09%; 0% | 21.5; 20.2 |
-| `manager_link-half-deep` | Aborted; 0.89 | ?; 0 | ?; 0% | ?; 6.0 |
-| `manager_link-half-dropping` | 0.00; 0.91 | 10; 0 | 1.8%; 0% | 23.4; 5.1 |
-| `manager_link-tenth-deep` | 0.01; 0.49 | 2; 0 | 4.3%; 0% | 64.0; 20.4 |
-| `manager_link-tenth-dropping` | Aborted; 0.52 | ?; 0 | ?; 0% | ?; 20.4 |
-| `storage_link-half-deep` | 0.79; 0.98 | 0; 0 | 3%; 0% | 9.1; 4.8 |
-| `storage_link-half-dropping` | 0.96; 0.98 | 0; 0 | 0%; 0% | 7.9; 5.2 |
-| `storage_link-tenth-deep` | 0.13; 0.86 | 0; 0 | 23%; 0% | 28.1; 19.2 |
-| `storage_link-tenth-dropping` | 0.84; 0.83 | 0; 0 | 0%; 0% | 19.6; 19.4 |
+| `filter_cpu-tenth` | 1.00; 1.00 | 0; 0 | 0.45%; 0.45% | 18.7; 18.7 |
+| `manager_cpu-half` | 0.38; 0.89 | 2; 0 | 0.17%; 0% | 13.7; 4.9 |
+| `manager_cpu-tenth` | 0.02; 0.60 | 8; 0 | 0.09%; 0% | 21.5; 20.3 |
+| `manager_link-half-deep` | Aborted; 0.91 | ?; 0 | ?; 0% | ?; 6.1 |
+| `manager_link-half-dropping` | 0.00; 0.90 | 10; 0 | 1.8%; 0% | 23.4; 5.1 |
+| `manager_link-tenth-deep` | 0.01; 0.51 | 2; 0 | 4.3%; 0% | 64.0; 20.4 |
+| `manager_link-tenth-dropping` | Aborted; 0.53 | ?; 0 | ?; 0% | ?; 20.4 |
+| `storage_link-half-deep` | 0.79; 0.97 | 0; 0 | 3%; 0% | 9.1; 5.1 |
+| `storage_link-half-dropping` | 0.96; 0.98 | 0; 0 | 0%; 0% | 7.9; 5.0 |
+| `storage_link-tenth-deep` | 0.13; 0.95 | 0; 0 | 23%; 0% | 28.1; 18.6 |
+| `storage_link-tenth-dropping` | 0.84; 0.96 | 0; 0 | 0%; 0% | 19.6; 18.5 |
 
 "Aborted" means that the simulator's check for a busy loop ended the run: a readout took the manager for dead, extended its buffer, and fired seconds of triggers at once.
 No case has an incomplete event or a source that is declared down now. Each is within the goals for the oldest event, the recovery and the cause of the dead time.
+
+On real processes, the testers' reproductions ran once each, on six cores of a host with a load of over 100:
+
+| Case | With b35095bc, by the tester | Now |
+|---|---|---|
+| 400 filters at 10 kHz behind a manager's link of 7.5 Mbit/s | 0 to 6% of the rate of 40 filters | 75% |
+| The same behind links of 13 Mbit/s | 9 to 15 failovers | None |
+| 300 filters, and storage links that carry 60% | 55 to 65% of the links, 3 to 5% assigned twice, a latency of 25 s | 96%, 0.07%, 4.2 s |
 
 ## What each change gained
 
@@ -63,4 +71,6 @@ The figures are of the link at a half with a deep queue, unless they name anothe
 ## Left
 
 At a tenth, about 1.4 MB of small reports and heartbeats are sent before the first late echo can be seen. They take 6 s of that link, and the rate then needs 4 s to grow. It settles at 80%.
+A manager's processor at a tenth settles at about 65%: each wake-up costs it 1 ms, and each message 0.4 ms.
+If all filters slow down 15 times at once, each pool takes its slots for stalled, and returns its waiting events once. A filter cannot know that the others are as slow. I did not try a fix.
 The statuses of the trigger, the readouts and the storage nodes keep their intervals, because failure detection depends on them. With 400 readouts, those alone need about 6 Mbit/s.
