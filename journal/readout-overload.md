@@ -19,14 +19,15 @@ their own loose limits, once each on a loaded host, although path tests and TCP 
 | Slow deep link, tenth | 94.9, 94.5 | 0, 0 | 1.0, 0.9 | 0, 0 | `readout:0` |
 | Slow dropping link, half | 95.2, 95.8 | **0.95**, 0 | **2.6**, 1.8 | **715**, 0 | **`build`**, `readout:0` |
 | Slow dropping link, tenth | 92.9, 95.0 | **0.62**, 0 | 1.2, 0.9 | **297**, 0 | **`build`**, `readout:0` |
-| Processor, half | **79.7**, 95.7 | 0, 0 | 1.4, 1.1 | 0, 0 | `readout:0` |
-| Processor, tenth | **78.5**, 87.9 | 0, 0 | 1.0, 1.0 | 0, 0 | `readout:0` |
+| Processor, half | **79.7**, 95.1 | 0, 0 | 1.4, 1.1 | 0, 0 | `readout:0` |
+| Processor, tenth | **78.5**, 87.5 | 0, 0 | 1.0, 1.0 | 0, 0 | `readout:0` |
 
 No cell has an incomplete event, a source that is down, or a failover. Before, the slow deep link at a tenth also needed 2 s to recover; now all cells do so within 1 s.
 At a tenth the buffers take 20 s to drain, so the goal for the oldest event says little there. The ten cells take 5 CPU-minutes and 2.2 GB.
 
 On real processes, with 1,500 filters on six cores of a heavily loaded host, once each: the dropping link carried 81% in events before, and 94% afterwards. Path tests fell from 8% of its bytes to none, and TCP
-from 21% to 0.1%. The oldest event of the second reproduction waited 7.2 and 7.1 s. The starved readout was no bottleneck on that host, before or afterwards.
+from 21% to 0.1%. The oldest event of the second reproduction waited 7.2 and 7.1 s. With the final code, the two readouts that lack processor time gave 90 and 94% of their rates with fixed blocks.
+Before, they gave 116 and 107%, so these single runs show no gain; only the simulator does.
 
 ## Where the bound is
 
@@ -48,6 +49,8 @@ from 21% to 0.1%. The oldest event of the second reproduction waited 7.2 and 7.1
 
 ## What remains
 
+- On the slow dropping link at a half, the oldest event takes 1.7 to 2.0 drain times, depending on the seed and the commit. One run of about 15 missed the goal, so that cell is an expected failure.
+  Some requests are lost 16 times in a row, probably because a new request takes the room that a response has just left. Faster repetitions made it worse.
 - Behind a short queue, 60% of the readout's packets are dropped. Its connections to the manager and the trigger share that queue, and the simulator does not model their timeout of 150 ms.
 - If the manager hears nothing of a readout for 1 s, as at the start of a deep queue, all filters still probe it, 2,000 times a second together. That is outside the window.
 - The processor's cells charge all of a byte's cost to its sending. If half is charged to making the fragment, filling the buffer takes 10 s of the 20, which no scheduler can avoid with a real front end.

@@ -5,13 +5,14 @@
 - **Cause.** The readout answered a whole batch of requests before it sent a report. After 1 s of silence the manager has all 1,500 filters probe it. An echo on the connection
   could also overtake the queued datagrams, so that filters gave up their paths.
 
-**Fix.** After 40 ms without a call of `advance`, `RequestServer` queues requests and probes, of both transports and all sources of its process. Each call then answers about 768 events' worth, in order.
+**Fix.** After 40 ms without a call of `advance`, `RequestServer` queues requests and probes, of both transports and all sources of its process. Each call then answers about 320 events' worth, in order.
 
 | Attempt | Goodput at production's tenth, six seeds |
 |---|---|
 | Only [larger blocks](saturated-readout-gets-small-blocks.md) | 66 to 89%. The first seed passed by luck: larger blocks make a batch longer |
 | A number of messages that follows the length of the last turn | 85 to 86%. It grew on cheap probes, and then met large requests |
-| **A number of events** | 86 to 88% |
+| 768 events | 86 to 88%. With 0.15% of a core, such a turn could still exceed 1 s |
+| **320 events** | 86 to 88%, with two seeds |
 
 With 0.15% of a core, the farm now decides about two thirds of the capacity. The readout's reports take much of the rest.
 

@@ -124,13 +124,15 @@ void Process::advance_node() {
   }
   const Time now = get_local_time();
   const Time deadline = node_->advance(now);
+  // With a LoopModel, a saturated node may work off a queue for any number of calls.
+  const bool has_worked = get_local_time() > now;
   if (model_) {
     model_->flush_output();
     if (model_->cores != nullptr) {
       model_->cores->occupy_core(get_work_end_time() - simulator_.get_time());
     }
   }
-  spin_count_ = deadline <= now ? spin_count_ + 1 : 0;
+  spin_count_ = deadline <= now && !has_worked ? spin_count_ + 1 : 0;
   if (spin_count_ > kMaxSpinCount) {
     simulator_.require(false, "busy loop: {} keeps returning a past deadline", format_node_id(id_));
   }

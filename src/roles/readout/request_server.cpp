@@ -12,7 +12,7 @@ constexpr size_t kMaxResponseSize = 16 << 20;
 constexpr Duration kMaxTurnTime = 40ms;
 // No clock is read within that call, so it answers queued messages up to a number of events. Each
 // message counts as several.
-constexpr size_t kMaxTurnEventCount = 768;
+constexpr size_t kMaxTurnEventCount = 320;
 constexpr size_t kEventsPerMessage = 8;
 
 bool is_valid_request(const FragmentRequest& request) {

@@ -178,13 +178,14 @@ TEST_F(RequestServerTest, queue_messages_in_order_if_requests_delay_the_reports)
   EXPECT_EQ(responses.size(), 2);
 
   server.handle_disconnect(kOtherFilter);
-  for (const size_t response_count : {5, 8, 10}) {
+  for (const size_t response_count : {4, 6, 8, 10}) {
     EXPECT_TRUE(server.has_queued_messages());
     EXPECT_TRUE(echoes.empty());
     server.answer_deferred_messages(now);
     ASSERT_EQ(responses.size(), response_count);
     EXPECT_EQ(responses.back().id, response_count - 1);
   }
+  server.answer_deferred_messages(now);
   EXPECT_FALSE(server.has_queued_messages());
   EXPECT_EQ(echoes.size(), 1);
 }
