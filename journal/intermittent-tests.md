@@ -81,3 +81,37 @@ At f7b91ddf, on a nearly idle 32-core host, one run of each production slice end
 | `production_farm.toml`: 4 sources, 10 kB events, 1,500 filters of 8 slots, 100 kHz, 1% kept | 6,001,775 | 81 / 161 ms |
 
 These single runs are no rating. Nobody has compared the saturated throughput before and after the fixes.
+
+## Passes during the fixes after babd64e6
+
+These runs had 4 cores of a host whose load was 60 to 780. A failure with a cause in the product or in an outdated test is not intermittent, but is listed too.
+
+| | Test | Cause | Cure |
+|---|---|---|---|
+| 10 | `test_one_small_buffer_is_charged_to_its_readout` | **[A bug in the product](bugs/brief-buffer-shortage-has-no-cause.md)**, and not the load | Fixed. 1 of 12 runs showed it before, and none of 24 after |
+| 11 | `test_commands_name_their_run_and_their_user`, `test_shift_takes_a_run` | **Race in the harness, probably.** The console disables its buttons while its status is stale, and could do so between the wait and the click | One script checks and clicks |
+| 12 | `test_exclude_short_pauses_of_filter_from_selection_timeout` | **Overload.** Seconds after the last pause, a worker got less than 200 ms of a core in 4.7 s | `needs_idle_host` |
+| 13 | `promises`, in any round with a second selection | **An outdated checker.** It took the paths from the committing filter's call, although [the first verdict counts](bugs/second-selection-of-kept-event.md) | It accepts an earlier call's paths, and requires `selection_error` exactly if the last call omits one |
+| 14 | The promise checker's profile `farm`, seed 3 | **An outdated fault.** A rollback replaced the disk's label by a copy, so the product rightly refused the return of the newer files | The label's file stays |
+| 15 | `test_report_events_whose_commit_is_lost` | **[A regression](bugs/restored-log-repeats-sent-triggers.md)** | Fixed |
+| 16 | `test_survivor_stops_for_a_cold_start_and_wins` | **A changed rule.** One old and one empty disk now [wait for the operator](bugs/earlier-images-of-etcd-disks.md), because the survivor may lack their commits | The test renews the old disk |
+| 17 | `test_name_only_the_source_whose_fragments_are_corrupt[32kB]` | **Overload, probably.** Its run of 1 s was all dead time without a known cause, with 11 clusters on the 4 cores. Its start took 9 s, and an etcd member lost the quorum twice | None. 10 repetitions passed |
+
+| Suites | Commit | Workers | Result |
+|---|---|--:|---|
+| `cluster` | babd64e6 | 16 | Interrupted after a quarter, with at least 10 failures |
+| `regressions`; `cluster` | 545f18cb | 7 | 112 passed; 1 of 917 failed (12) |
+| `history` | a0fc90dd | 3 | 134 passed |
+| `regressions` | acde33bd | 7 | 114 passed |
+| `cluster` | 03350523 | 7 | Interrupted after about half, without a failure |
+| `regressions`; 15 new or changed tests, 5 times | d4e2d88e | 7; 3 | 122 passed; 80 passed |
+| `cluster` | 87ff9973 | 8 | 3 of 921 failed (15, 16, 17) |
+| Unit tests, `structure`, `threads`, `testbed`, fuzzers, seeds, planted bugs, races | 702314a0 and the fix of 15 | 5 | 2 of 3,198 races failed: a wrong new test, which c48319b8 mends |
+| `idle_host`, with a raised priority | 758ddc34 | 3 | 64 passed |
+| `history`; unit tests, `structure`, seeds, `promises` | 28015fe4 | 3; 2 | Passed |
+| `regressions` | d926c595 | 6 | 122 passed |
+
+**Four workers for each core are too many.** In the first pass, etcd elected no leader for 100 s, and runs of 2 s accepted no event. Two of its failures are number 11. The others were not examined further,
+and none recurred with two workers for each core. In one, the console's token form vanished while the test typed, probably because a poll timed out.
+
+**Second reading.** The cure of 8 changes no assertion. The cure of 9 drops only the claim that the slowest event is in the sample, which the manual does not make.
