@@ -96,6 +96,7 @@ These runs had 4 cores of a host whose load was 60 to 780. A failure with a caus
 | 15 | `test_report_events_whose_commit_is_lost` | **[A regression](bugs/restored-log-repeats-sent-triggers.md)** | Fixed |
 | 16 | `test_survivor_stops_for_a_cold_start_and_wins` | **A changed rule.** One old and one empty disk now [wait for the operator](bugs/earlier-images-of-etcd-disks.md), because the survivor may lack their commits | The test renews the old disk |
 | 17 | `test_name_only_the_source_whose_fragments_are_corrupt[32kB]` | **Overload, probably.** Its run of 1 s was all dead time without a known cause, with 11 clusters on the 4 cores. Its start took 9 s, and an etcd member lost the quorum twice | None. 10 repetitions passed |
+| 18 | `test_transfer_raw_fragments_before_pruning` | **Race in the test.** `Path.glob` raised, because a node deleted a directory during the scan | `wait_for_deletion`, in the four waits for pruned segments |
 
 | Suites | Commit | Workers | Result |
 |---|---|--:|---|
@@ -110,6 +111,7 @@ These runs had 4 cores of a host whose load was 60 to 780. A failure with a caus
 | `idle_host`, with a raised priority | 758ddc34 | 3 | 64 passed |
 | `history`; unit tests, `structure`, seeds, `promises` | 28015fe4 | 3; 2 | Passed |
 | `regressions` | d926c595 | 6 | 122 passed |
+| 13 files of `cluster`, on storage, failures, readouts, pools and upgrades | 7129e29f, 0873b745 | 7 | 1 of 122 failed (18) |
 
 **Four workers for each core are too many.** In the first pass, etcd elected no leader for 100 s, and runs of 2 s accepted no event. Two of its failures are number 11. The others were not examined further,
 and none recurred with two workers for each core. In one, the console's token form vanished while the test typed, probably because a poll timed out.

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import glob
 import io
 import json
 import os
@@ -46,6 +47,11 @@ def wait_until(predicate, timeout=TIMEOUT_SECONDS, interval=0.02):
         assert time.monotonic() < deadline, f"{predicate} was false for {timeout} s"
         time.sleep(interval)
     return result
+
+
+def wait_for_deletion(directory, pattern):
+    """Waits until no path matches. `Path.glob` would raise if a directory goes during its scan."""
+    wait_until(lambda: not glob.glob(pattern, root_dir=directory))
 
 
 @contextlib.contextmanager

@@ -17,7 +17,8 @@ import h5py
 import numpy as np
 import pytest
 
-from harness import BINARY, NUMPY2_PYTHON, REPOSITORY, Cluster, create_fault, wait_until
+from harness import (BINARY, NUMPY2_PYTHON, REPOSITORY, Cluster, create_fault, wait_for_deletion,
+                     wait_until)
 from selection_support import compile_library
 
 BUILD_DIRECTORY = BINARY.parents[1]
@@ -221,7 +222,7 @@ def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
     assert not talvik.Run(cluster.data_directory, 1).pruned
 
     cluster.call(*copy, tmp_path / "copy")
-    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/*/*.tve")))
+    wait_for_deletion(cluster.data_directory, "storage-*/events/*/*.tve")
     cluster.down()
     cluster.audit()
     assert talvik.Run(cluster.data_directory, 1).pruned

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from harness import BINARY, count_decided, wait_until
+from harness import BINARY, count_decided, wait_for_deletion, wait_until
 from transfer_support import PRUNE, call_transfer, read_report, read_summary
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
@@ -124,7 +124,7 @@ def test_transfer_raw_fragments_before_pruning(cluster, detector):
     assert "is damaged" in json.loads(result.stdout)["audit"]["errors"][0]
 
     call_transfer(cluster, destination, *PRUNE)
-    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/*/*.tve")))
+    wait_for_deletion(cluster.data_directory, "storage-*/events/*/*.tve")
     assert list_raw_fragments(destination) == fragments
     assert cluster.call("dump", destination, "--raw").stdout == dump
     assert check_lower_bound(cluster, destination)["raw_fragments"] == len(fragments)
@@ -172,7 +172,7 @@ def test_copy_raw_fragments_before_pruning(cluster, detector):
     copy = cluster.directory / "archive/run-1"
     cluster.call("format", "--destination", copy.parent)
     cluster.call("copy", "--config", cluster.config_path, "--run", 1, "--to", copy, "--prune")
-    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/*/*.tve")))
+    wait_for_deletion(cluster.data_directory, "storage-*/events/*/*.tve")
     assert list_raw_fragments(copy) == fragments
     assert check_lower_bound(cluster, copy)["raw_fragments"] == len(fragments)
 

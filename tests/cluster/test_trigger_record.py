@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import run_support
-from harness import BINARY, Cluster, create_fault, wait_until
+from harness import BINARY, Cluster, create_fault, wait_for_deletion, wait_until
 from selection_support import find_alarm, stop_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
@@ -205,7 +205,7 @@ def test_retire_the_node_with_the_only_copy(cluster):
         lambda status: all(node["checked_sequence"] for node in status["storage_nodes"]))
     reload = cluster.spawn("reload", cluster.write_scenario(retired_settings), "--data",
                            cluster.data_directory)
-    wait_until(lambda: not list(cluster.data_directory.glob("storage-0/events/*/*.tve")))
+    wait_for_deletion(cluster.data_directory, "storage-0/events/*/*.tve")
     # A further run gives the supervisor the time to release the node.
     cluster.control("start")
     cluster.wait_for_status(lambda status: status["luminosity_blocks"] >= 3)
