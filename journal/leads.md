@@ -174,7 +174,8 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - The check for copies on two devices omits raw files.
 
 ### Could give a wrong answer
-- Seen, and not repeated since 4ea8e87e: with a random path, a storage outage and a failover rejected 168 of 566 [kept events](bugs/second-selection-of-kept-event.md) if the filters restarted, and 3 of 520 if half of them were paused.
+- Seen: if the second call of a kept event throws, the event is stored with `selection_error` (247 of 399). By reading, `find_first_verdict` then drops its first paths, so it leaves its physics stream.
+- Seen once: with a trigger link delay of 110 ms at 500 Hz, 0.3 s of that link's dead time named the healthy `readout:0`.
 - Seen: after a reload from 48 to 54 or 104 filters, `pool` in the status does not match the new groups, so the manager's slot credit may be wrong. A retired filter stays `dispatching`.
 - Seen: a restart of a readout or the trigger node during a control outage charges the rest of that outage to `unknown`.
 - Seen: `ctl restart` reports healthy sources although the `create` of a masked one has failed again. While that source is masked, no alarm showed the error.
@@ -184,6 +185,8 @@ The twelve leads that could lose data [were checked](bugs/leads-that-could-lose-
 - The crash handler resets itself, so after a library is overwritten, a second thread's crash could count against its event. It did not in 23 attempts.
 
 ### Could stop or slow the cluster
+- Seen: with a trigger link delay of 70 to 200 ms at 5 to 100 Hz, the takeover from a paused manager takes 0.6 to 1.3 s longer than with b35095bc, in one run of each. The manager probably takes that delay for its own queue delay, and defers the takeover.
+- Seen once: a stop took 3.8 s with a trigger link delay of 200 ms. While `is_congested`, `FilterStatusSender` sends filters no status change. Histograms stayed complete in 14 runs.
 - Seen: with all etcd links at 2 Mbit/s and 30 kHz, elections stop commits for seconds; 4 Mbit/s suffices. With 60 ms of delay on all etcd links, nothing committed in 12 s.
 - Seen: after a large overrun, the readouts wait `source_timeout` for fragments that they have saved raw, which holds the trigger for about 4 s.
 - Seen: with `source_timeout = "2s"`, the exit that repeats a failed `create` gets the process's healthy sources declared down.

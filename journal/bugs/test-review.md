@@ -354,3 +354,40 @@ Readers (models) who wrote none of these changes read them, and ran nothing.
 | 47bca7f6, `check_run_clock` and `T5 vetoes` | Stricter |
 | bd8e688c, the console's `data_loss` | The same assertions. The loss is now detected at a start, and not by a scrub |
 | b4bc0bb5, `test_blocked_syncs_are_charged_to_storage` | Weaker with 1% kept: that case passes without dead time, which the manual allows, so it would miss unrecorded dead time. Exactly 80% now passes too. The new case with 10% kept requires the dead time, and largely makes up for that |
+
+## From babd64e6 to c127f4ee
+
+A reader (model) who wrote none of these changes read each removed or changed line of an existing test, harness or checker outside `tests/open_bugs`,
+and the changes to the tests that this range added. It built and ran nothing. None of the corrections has been made.
+
+### Weaker
+
+| Change | What it lets pass | Is it justified? | Correction |
+|---|---|---|---|
+| d926c595, `test_control_limits.py` | `manager_link-half-dropping-goodput` became an expected failure. The guard of the cells at a tenth fell from 0.6 to 0.5 of the capacity, while that at a half rose to 0.8 | No. The tests were not wrong: the product misses their limits. The known issues list that | Fix the overload, and restore both limits |
+| 7129e29f, `slow_dropping_link_0.5-oldest_event` | Any age of the oldest event, since the expected failure has no guard of that age | No, for the same reason. It is listed too | Likewise |
+| 7129e29f, `busy loop` | In the farm simulator, a node that returns a past deadline for ever, if it sends a message in each call | In part: a saturated readout does work off a queue, but any charged CPU time resets the count. The fault simulator charges none, so its check is unchanged | Exempt only a call that shortens a queue, or bound the duration of the series |
+| 758ddc34, `test_survivor_stops_for_a_cold_start_and_wins` | A cold start that waits for `format --renew` after one old and one empty disk. It used to recover unattended. The assertions are the same | The promise was narrowed on purpose, because 4902a42d cannot tell that case from one that loses commits. [The internals](../../docs/internals/outcome-log.md) say so, and the table of failures does not | State it in failures.md. Assert the wait before the renewal; only a unit test covers it for these disks |
+| c91b9835, `find_verdicts` | The paths of any earlier call that kept the event, on any filter, whether or not it was reported or the first | In part. [The manual](../../docs/reference/selection.md#an-event-that-is-selected-twice) makes the old check wrong, but promises the first reported verdict. The checker sees no reports, and also accepts the last call's verdict, as before | Require the first keeping call if its filter and the manager had no fault. Only the simulator checks that a filter reported the verdict |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| c91b9835, the flag, products, fills and prescale counts | Exact for the chosen pair of calls. A flagged event with paths needs a later call that omits a kept path, and such a call needs the flag |
+| 4ea8e87e, `get_streams` and `list_expected_streams` | Exact: `errors` and the streams of the paths. The history checker's `verdicts` is unchanged, and still refuses any flagged event with paths |
+| a0fc90dd, `wrong verdict` | As strict. It requires the flag exactly if a kept path is omitted and the products differ, and then a whole record. An assigned verdict must also have the reported checksum |
+| 14577cf3, `damage_buffer` | As strict. It no longer excuses an unrelated event, and excuses a raw fragment only if the flip changed its source, stamp or size. Those stamps share `raw_fragments` with the saved ones, so the count in `SaveIntactTailOfLaggingSourceFromDamagedBuffer` may include some |
+| 1c6bf7c4, the rollback in `chaos.py` | The same fault and checks. The label keeps its creation time, as on a real disk |
+| c48319b8, `CommitFirstRejectionAfterRestartOfTriggerInLogOutage` | As strict. All collected rejections are of run 1, and the old test compared them with the event numbers of later runs |
+| d3b41411, `needs_idle_host` | The same body, now in the suite `idle_host`. That a worker's wait for a core counts towards `selection.timeout` remains, and this test no longer shows it |
+| `SaveTailOfNarrowCounters` | Stricter. Its old workload had a tail only through a bug, and now must decide every event, with one incomplete. The new workload requires the exact boundary and every fragment that the source produced behind it |
+| `SaveFragmentsOfLaggingPartialSourceThatMissesAnnouncements`, `RawChecker` | Stricter. The expected failure and one exemption are gone. The test omits only types that the source does not answer, and requires a raw fragment |
+| `test_compare_each_path_with_the_original_run` | The same tolerances. It now repeats the product's formula for the weights; `test_weight_a_short_block_by_its_events` checks their effect independently |
+| `click_button` | The same assertions. A script clicks, after it has checked that the button is enabled and uncovered |
+| `wait_for_deletion`, the decoders of `KeptEvent`, the unit fixtures | Mechanical |
+| `queue_messages_in_order_if_requests_delay_the_reports` | As exact, for the shorter turn |
+| `test_overload_of_shared_cores_causes_no_second_attempt`, `SendTriggersThatPausedManagerCommitsForKilledGenerator` | Stricter. They are no longer expected failures |
+| The farm simulator's model | No limit changed. The log's messages now load the manager's link, which is harsher. I/O threads read during the node's batch, which is milder, and was not compared with a real node here |
+
+The simulator and the promise checker both expect a kept event to lose its first paths if its second call throws. The manual does not mention that exception; see [the leads](../leads.md#noted-at-babd64e6-and-after).
