@@ -252,6 +252,37 @@ def test_adopt_no_plan_that_a_full_disk_cannot_store(tmp_path: Path) -> None:
             subprocess.run(["umount", "--lazy", disk], check=True)
 
 
+def test_record_no_rejoin_that_a_full_disk_cannot_store(tmp_path: Path) -> None:
+    """With such a record, the intact disk would count as an earlier image beside the new one."""
+    with EtcdCluster(tmp_path, LoopbackNetwork()) as cluster:
+        disk = cluster.get_data_directory(2)
+        disk.mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300M", "disk", disk],
+                          capture_output=True).returncode:
+            pytest.skip("this user cannot mount a tmpfs")
+        try:
+            cluster.format_disk(2)
+            cluster.start_all()
+            cluster.append_entries(10)
+            cluster.kill(2)
+            subprocess.run(["fallocate", "-l", str(shutil.disk_usage(disk).free), disk / "fill"],
+                           check=True)
+            cluster.start(2)
+            cluster.wait_for_message(2, "cannot store the disk table")
+            cluster.kill(2)
+            (disk / "fill").unlink()
+            cluster.append_entries(10)
+            cluster.kill(0, 1)
+            cluster.replace_disk(1, "empty")
+            cluster.start(0, 1, 2)
+            wait_until(lambda: any(text in cluster.read_supervisor_log(0)
+                                   for text in (REPLACED, "forms")))
+            assert REPLACED not in cluster.read_supervisor_log(0)
+            assert len(cluster.check_log()) == 20
+        finally:
+            subprocess.run(["umount", "--lazy", disk], check=True)
+
+
 def test_rejoin_beside_a_member_whose_etcd_cannot_start(tmp_path: Path) -> None:
     """As on a full disk, on which etcd cannot allocate its write-ahead log."""
     program, marker = tmp_path / "failing-etcd", tmp_path / "disk-is-full"

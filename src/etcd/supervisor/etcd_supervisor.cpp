@@ -265,6 +265,9 @@ class Supervisor {
     }
     DiskRecord& record = disks->at(index_);
     if (record.disk_id == disk_.id) {
+      // A disk that cannot store the record of its rejoin would count as an earlier image. This
+      // write tests for space. It lacks the record, which no image may have before the log does.
+      if (!store_disk_table(*disks)) return std::nullopt;
       DiskTable later_disks = *disks;
       record_rejoin(later_disks, index_);
       // A log that takes no write, as at its quota, must not keep its members out.
@@ -284,11 +287,16 @@ class Supervisor {
   /// Stores `disks`, and returns a new member directory, unless the disk is full.
   std::optional<std::filesystem::path> prepare_directory(uint64_t generation,
                                                          const DiskTable& disks) {
-    if (store_->read_disk_table() == disks || store_->store_disk_table(disks))
-      return store_->create_member_directory(generation);
+    if (store_->read_disk_table() != disks && !store_disk_table(disks)) return std::nullopt;
+    return store_->create_member_directory(generation);
+  }
+
+  /// If the disk is full, renews the status, waits kFullDiskRetryDelay, and returns false.
+  bool store_disk_table(const DiskTable& disks) {
+    if (store_->store_disk_table(disks)) return true;
     stop_etcd(0);
     sleep_for(kFullDiskRetryDelay);
-    return std::nullopt;
+    return false;
   }
 
   /// Removes this member's previous identity, or disables the address of a voter that must stay,
