@@ -141,6 +141,7 @@ a later one may replace it. The [manual](../docs/) describes today's product.
 - [rated-rate](rated-rate.md): What limits the rated rate
 - [one-host-figures](one-host-figures.md): Earlier figures on one host
 - [quiet-host-figures](quiet-host-figures.md): Slot pools and payload threads against 35c09291: three regressions, and the sets behind the final figures
+- [saturated-reference](saturated-reference.md): A false outage slowed the overloaded reference; all runs against b35095bc on one host
 - [full-cores](full-cores.md): The whole farm on a host that it nearly fills
 - [large-events](large-events.md): Farms with events of 1 MB: wake-ups, and when to pool
 - [one-host-regressions](one-host-regressions.md): Two regressions on one host
