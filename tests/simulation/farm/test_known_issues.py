@@ -105,3 +105,15 @@ def test_slot_pool_meets_latency_limit_although_one_filter_stalls_repeatedly() -
          "trigger.duration=5s",
          'fault=[{action="pause", target="filter:7", at="1s", for="200ms", every="400ms"}]'])
     assert report["latency_ms"]["p999"] < 250
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="blocks shrink with the trigger rate once the request limit is lowest")
+def test_readout_machine_with_very_costly_packets_gets_large_blocks(tmp_path: Path) -> None:
+    # Five readouts share the tunnel, which carries 333 blocks a second: 66 kHz in blocks of 200.
+    model_path = tmp_path / "model.toml"
+    model_path.write_text(
+        (FARMS / "models/tunnel_slow_readouts.toml").read_text().replace('"50us"', '"300us"'))
+    report = simulate_farm(str(FARMS / "scenarios/whole_topology.toml"),
+                           ["cluster.readouts=40", "trigger.duration=8s"], f"--model={model_path}")
+    assert report["decided_by_second"][7] > 33_000
