@@ -235,7 +235,7 @@ bool ActiveManager::handle_trigger_message(const Frame& frame, Time now) {
   };
   const auto handle_status = [&](TriggerStatus& status) {
     if (status.echoed_send_time)
-      admission_.add_echo(std::max(Time(*status.echoed_send_time), start_time_), now);
+      admission_.add_trigger_echo(std::max(Time(*status.echoed_send_time), start_time_), now);
     if (!is_current_run(status.run)) return;
     clock_.handle_status(status, now);
     trigger_.update(std::move(status), now);

@@ -72,6 +72,29 @@ TEST_F(AdmissionControlTest, take_neither_one_stall_nor_one_slow_peer_for_an_ove
   EXPECT_LT(admission.get_allowance(), 10ms);
 }
 
+TEST_F(AdmissionControlTest, ignore_a_delay_of_the_trigger_while_no_filter_reports) {
+  run_for(1s);
+  for (int step = 0; step < 40; ++step) {
+    now += 50ms;
+    admission.add_trigger_echo(now - 600ms, now);
+    admission.update_state(utilization, has_late_events, now);
+    ASSERT_FALSE(admission.is_overloaded());
+    ASSERT_FALSE(admission.is_congested());
+    ASSERT_LT(admission.get_allowance(), 10ms);
+  }
+}
+
+TEST_F(AdmissionControlTest, begin_an_overload_if_the_filters_share_the_delay_of_the_trigger) {
+  run_for(1s);
+  for (int step = 0; step < 10; ++step) {
+    now += 50ms;
+    if (step % 4 == 0) admission.add_echo(now - 600ms, now);
+    admission.add_trigger_echo(now - 600ms, now);
+    admission.update_state(utilization, has_late_events, now);
+  }
+  EXPECT_TRUE(admission.is_overloaded());
+}
+
 TEST_F(AdmissionControlTest, stretch_intervals_of_a_saturated_thread_only_if_events_are_late) {
   utilization = 1;
   has_late_events = false;

@@ -51,11 +51,17 @@ constexpr Duration kPeakHalfLife = 1s;
 
 }  // namespace
 
+// A delay on the trigger's link also leaves the filters without events, so that none of their
+// echoes refutes it. In an overload, the filters have confirmed the queue and report rarely.
+void AdmissionControl::add_trigger_echo(Time echo_time, Time now) {
+  record_echo(echo_time, is_overloaded() ? Duration::max() : queue_delay_, now);
+}
+
 // Taking the latest echo of all peers leaves out the delays that only some of them have.
-void AdmissionControl::add_echo(Time echo_time, Time now) {
+void AdmissionControl::record_echo(Time echo_time, Duration max_queue_delay, Time now) {
   echo_time_ = std::min(std::max(echo_time, echo_time_), now);
   path_delay_ = std::min(path_delay_, now - echo_time_);
-  queue_delay_ = now - echo_time_ - path_delay_;
+  queue_delay_ = std::min(now - echo_time_ - path_delay_, max_queue_delay);
   interval_.min_delay = std::min(interval_.min_delay, queue_delay_);
   interval_.delay_sum += queue_delay_;
   ++interval_.echo_count;

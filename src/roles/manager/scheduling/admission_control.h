@@ -19,8 +19,10 @@ class AdmissionControl {
   explicit AdmissionControl(Duration latency_limit)
       : min_target_delay_(latency_limit / 5), target_delay_(min_target_delay_) {}
 
-  /// A message has arrived that its sender dated `echo_time` on the manager's clock.
-  void add_echo(Time echo_time, Time now);
+  /// A message has arrived that a filter dated `echo_time` on the manager's clock.
+  void add_echo(Time echo_time, Time now) { record_echo(echo_time, Duration::max(), now); }
+  /// The same for the trigger. Outside an overload, its echo can only lower the queue delay.
+  void add_trigger_echo(Time echo_time, Time now);
   void add_verdicts(size_t event_count) { interval_.event_count += event_count; }
   /// Call it periodically. `utilization` is that of the manager's busiest thread. No overload
   /// begins without `has_late_events`, because it costs latency.
@@ -62,6 +64,7 @@ class AdmissionControl {
     bool is_flat = true;
   };
 
+  void record_echo(Time echo_time, Duration max_queue_delay, Time now);
   void end_interval(double seconds, Time now);
   double compute_event_rate(Duration mean_delay, double seconds) const;
   void update_target(Duration mean_delay, Time now);
